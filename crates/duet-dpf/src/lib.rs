@@ -20,7 +20,7 @@
 //! for party in [Party::Leader, Party::Helper] {
 //!     let key = UpdateKey::decode(&catalog, party, &shares.public_share, shares.secret_share(party))?;
 //!     let mut accumulator = Accumulator::new(layout.clone())?;
-//!     evaluator.accumulate(&[&key], Sign::Plus, &mut accumulator);
+//!     evaluator.accumulate(&[&key], Sign::Plus, &mut accumulator)?;
 //!     totals.push(accumulator.read_totals(42..43));
 //! }
 //! let mut opened = totals.remove(0);
@@ -39,6 +39,7 @@ mod fetch;
 mod field;
 mod huge_pages;
 mod kernels;
+mod memory_checksum;
 mod memory_pool;
 mod pool;
 mod positions;

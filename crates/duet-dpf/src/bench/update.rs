@@ -50,8 +50,7 @@ impl Benchmark<'_> {
             self.time_both_parties(&mut samples, |party, keys| {
                 let accumulator = &mut accumulators[party as usize];
                 let Some(challenge) = &challenge else {
-                    self.evaluator.accumulate(keys, Sign::Plus, accumulator);
-                    return Vec::new();
+                    return self.evaluator.accumulate(keys, Sign::Plus, accumulator).map(|()| Vec::new());
                 };
                 self.evaluator.check_keys(challenge, &attach_challenge(keys, &range_challenge), Some(accumulator))
             })?;
@@ -71,7 +70,7 @@ impl Benchmark<'_> {
         let range_challenge = self.create_range_challenge(checked_rows);
         let challenge = self.evaluator.prepare_challenge(&rand::random());
         // The first call builds a table.
-        self.evaluator.check_keys(&challenge, &[], None);
+        self.evaluator.check_keys(&challenge, &[], None)?;
         let mut samples = Vec::new();
         for _ in list_repetitions() {
             self.time_both_parties(&mut samples, |_, keys| {
@@ -89,7 +88,7 @@ impl Benchmark<'_> {
     fn time_both_parties(
         &self,
         samples: &mut Vec<f64>,
-        mut evaluate: impl FnMut(Party, &[&UpdateKey]) -> Vec<CheckState>,
+        mut evaluate: impl FnMut(Party, &[&UpdateKey]) -> Result<Vec<CheckState>, Error>,
     ) -> Result<(), Error> {
         let [leader, helper] = PARTIES.map(|party| {
             let decode_key = |Phone { update, .. }: &Phone| {
@@ -97,7 +96,7 @@ impl Benchmark<'_> {
             };
             self.time_per_row(UPDATE_KEY_COUNT, samples, || {
                 let keys: Result<Vec<_>, _> = self.phones[..UPDATE_KEY_COUNT].iter().map(decode_key).collect();
-                keys.map(|keys| evaluate(party, &Vec::from_iter(&keys)))
+                keys.and_then(|keys| evaluate(party, &Vec::from_iter(&keys)))
             })
         });
         let is_valid = |(leader, helper): (CheckState, CheckState)| {

@@ -8,6 +8,7 @@ use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
 
 use super::{QUAD_ROWS, QuadRecord, ROWS_PER_LEAF, RowRecord, ServingRow, TreeHasher};
+use crate::memory_checksum::sum_words;
 use crate::memory_pool::PooledMemory;
 use crate::{Catalog, MemoryPool, TILE_ROWS};
 
@@ -179,15 +180,12 @@ impl Section {
             && self.is_tile_intact(tile)
     }
 
-    /// A sum, which the kernel computes at the speed of memory. It changes with any error within one 64-bit word.
     #[inline(always)]
     fn compute_checksum(&self, tile: usize) -> u64 {
         let (records, quads, [low, high]) = self.get_tile(tile);
         let mut sum = 0_u64;
         for words in [bytemuck::cast_slice(records), bytemuck::cast_slice(quads), low, high] {
-            for &word in words {
-                sum = sum.wrapping_add(word);
-            }
+            sum = sum.wrapping_add(sum_words(bytemuck::cast_slice(words)));
         }
         sum
     }

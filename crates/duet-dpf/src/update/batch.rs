@@ -9,10 +9,11 @@ use crate::kernels::{
     Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys, StartComparisons,
     count_bucket_blocks, create_leaf_entry,
 };
+use crate::memory_checksum::sum_words;
 use crate::pool::Pool;
 use crate::prg::Block;
 use crate::slots::Candidates;
-use crate::{Backend, Challenge, CheckState, RangeChallenge, Sign};
+use crate::{Backend, Challenge, CheckState, Error, RangeChallenge, Sign};
 
 /// The memory that passes reuse.
 #[derive(Default)]
@@ -55,12 +56,13 @@ struct PartialSums {
 }
 
 impl Batch<'_> {
-    pub(super) fn accumulate(mut self) {
-        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel));
+    pub(super) fn accumulate(mut self) -> Result<(), Error> {
+        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel))?;
+        self.verify_keys()
     }
 
     /// Returns the state of each key of each group.
-    pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Vec<CheckState> {
+    pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<CheckState>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
         let (bucket_blocks, partial_sums) = (count_bucket_blocks(group_size), Pool::<PartialSums>::default());
         self.evaluate_chunks(|kernel, backend| {
@@ -81,7 +83,7 @@ impl Batch<'_> {
                 });
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
             });
-        });
+        })?;
         let mut partial_sums = partial_sums.into_values();
         let mut leaf_sums = vec![[0; 2]; group_count * group_size];
         let mut group_buckets = Vec::from_iter(self.groups.iter().map(|_| Vec::new()));
@@ -100,19 +102,28 @@ impl Batch<'_> {
         });
         let states = states.collect();
         partial_sums.into_iter().for_each(|part| buffers.buckets.return_value(part.buckets));
-        states
+        self.verify_keys().map(|()| states)
     }
 
-    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`.
-    fn evaluate_chunks(&mut self, run_kernel: impl Fn(EvaluateChunk, Backend) + Sync) {
+    /// Follows the last read of the keys.
+    fn verify_keys(&self) -> Result<(), Error> {
+        let are_intact = self.groups.par_iter().all(|keys| keys.iter().all(|key| key.is_intact()));
+        are_intact.then_some(()).ok_or(Error::DamagedKey)
+    }
+
+    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`. Fails if the packed keys change meanwhile.
+    fn evaluate_chunks(&mut self, run_kernel: impl Fn(EvaluateChunk, Backend) + Sync) -> Result<(), Error> {
         let Self { backend, format, buffers, sign, .. } = *self;
         let (chunks, group_count) = (std::mem::take(&mut self.chunks), self.groups.len());
         buffers.packed_keys.lend_value(|memory| {
             let groups = memory.reserve(format.count_batch_blocks(group_count * format.get_key_count()));
-            groups.par_chunks_mut(format.count_group_blocks()).zip(&self.groups).for_each(|(group, keys)| {
-                let keys = &Vec::from_iter(keys.iter().map(|key| key.get_parts()));
-                backend.run_kernel(PackKeys { format, keys, group });
-            });
+            let checksums =
+                groups.par_chunks_mut(format.count_group_blocks()).zip(&self.groups).map(|(group, keys)| {
+                    let keys = &Vec::from_iter(keys.iter().map(|key| key.get_parts()));
+                    backend.run_kernel(PackKeys { format, keys, group });
+                    sum_words(bytemuck::cast_slice(group))
+                });
+            let checksums: Vec<u64> = checksums.collect();
             let next_chunks = Vec::from_iter(chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk));
             chunks.into_par_iter().zip(next_chunks).for_each(|((chunk, totals), next_chunk)| {
                 buffers.node_states.lend_value(|states| {
@@ -124,7 +135,10 @@ impl Batch<'_> {
                     );
                 });
             });
-        });
+            let groups = groups.par_chunks(format.count_group_blocks()).zip(checksums);
+            let are_intact = groups.all(|(group, checksum)| sum_words(bytemuck::cast_slice(group)) == checksum);
+            are_intact.then_some(()).ok_or(Error::DamagedKey)
+        })
     }
 }
 

@@ -8,7 +8,9 @@ use super::layout::TreeIndex;
 use super::{Accumulator, Layout, UpdateKey};
 use crate::kernels::{GroupFormat, KeyKind};
 use crate::memory_pool::MemoryPool;
-use crate::{Backend, Catalog, Challenge, CheckState, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width};
+use crate::{
+    Backend, Catalog, Challenge, CheckState, Error, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width,
+};
 
 /// Evaluates update keys over the rows of one catalog. Build it once and share it between threads.
 ///
@@ -76,7 +78,7 @@ impl Evaluator {
     pub fn sum_shares(&self, keys: &[&UpdateKey]) -> io::Result<Vec<Row>> {
         let (row_count, width) = (self.catalog.row_count(), Width::Bits32);
         let mut accumulator = Accumulator::new(self.create_layout(vec![Some(width); row_count as usize]).into())?;
-        self.accumulate(keys, Sign::Plus, &mut accumulator);
+        self.accumulate(keys, Sign::Plus, &mut accumulator).map_err(io::Error::other)?;
         let totals = accumulator.read_totals(0..row_count);
         Ok(totals.chunks(width.get_total_bytes()).map(|bytes| RowTotal::decode(width, bytes).lanes).collect())
     }
@@ -84,17 +86,25 @@ impl Evaluator {
     /// Adds the shares of `keys` to `accumulator`, or subtracts them, on the current `rayon` thread pool.
     ///
     /// Up to 4 keys share a vector, so a batch costs as much as the next multiple of 4.
-    pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) {
+    ///
+    /// # Errors
+    /// [`Error::DamagedKey`] if a key has changed in memory since it was decoded. The caller must then discard
+    /// `accumulator`: the other operator could reproduce the error, and would learn where it does not cancel.
+    pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) -> Result<(), Error> {
         self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         for keys in keys.chunks(UPDATE_BATCH_SIZE) {
             let (groups, chunks) = (keys.chunks(format.get_key_count()).collect(), accumulator.split_chunks());
-            Batch { backend, format, buffers, groups, chunks, sign: Some(sign) }.accumulate();
+            Batch { backend, format, buffers, groups, chunks, sign: Some(sign) }.accumulate()?;
         }
+        Ok(())
     }
 
     /// Starts both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
     /// `rayon` thread pool. Only keys with the same range challenge share a vector.
+    ///
+    /// # Errors
+    /// As for [`accumulate`](Self::accumulate).
     ///
     /// # Panics
     /// If the layout of `accumulator` does not select every row, or a key has format version 2.
@@ -103,7 +113,7 @@ impl Evaluator {
         challenge: &Challenge,
         keys: &[(&UpdateKey, &RangeChallenge)],
         mut accumulator: Option<&mut Accumulator>,
-    ) -> Vec<CheckState> {
+    ) -> Result<Vec<CheckState>, Error> {
         self.assert_row_count("challenge", challenge.get_row_count());
         for (key, range_challenge) in keys {
             assert!(!key.is_version_2(), "a key of format version 2 cannot be checked");
@@ -127,10 +137,11 @@ impl Evaluator {
             let challenges = BatchChallenges { sparsity: challenge, ranges, leaf_candidates };
             Batch { backend, format, buffers, groups, chunks, sign }.check_keys(&challenges)
         };
-        let states = groups.chunks(UPDATE_BATCH_SIZE / format.get_key_count()).flat_map(check_batch);
+        let states = groups.chunks(UPDATE_BATCH_SIZE / format.get_key_count()).map(check_batch);
+        let states = states.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
         let mut states = Vec::from_iter(order.into_iter().zip(states));
         states.sort_by_key(|(index, _)| *index);
-        states.into_iter().map(|(_, state)| state).collect()
+        Ok(states.into_iter().map(|(_, state)| state).collect())
     }
 
     /// Returns the layout of `accumulator`, or any layout with every row.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use crate::kernels::KeyParts;
+use crate::memory_checksum::sum_words;
 use crate::prg::{Nonce, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
@@ -21,6 +22,8 @@ pub struct UpdateKey {
     /// The root, the tree's nonce, the payloads, the tree, the leaves' nonce, and the correlations.
     bytes: Vec<u8>,
     tree_range: Range<usize>,
+    /// Of `bytes`, when they were decoded.
+    checksum: u64,
 }
 
 impl UpdateKey {
@@ -61,7 +64,7 @@ impl UpdateKey {
         [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
         shape.unpack_tree(body, &mut bytes);
         [leaf_nonce, correlations].iter().for_each(|part| bytes.extend_from_slice(part));
-        Ok(Self { party, version, bytes, tree_range })
+        Ok(Self { party, version, checksum: sum_words(&bytes), bytes, tree_range })
     }
 
     /// Returns the size of the secret share of `party` in format version 2. The public share has today's size.
@@ -76,6 +79,15 @@ impl UpdateKey {
     /// or the helper's keys of the oblivious transfers.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
+    }
+
+    /// Recomputes the checksum of the key's memory, so that a test can simulate an error that precedes it.
+    pub fn recompute_checksum(&mut self) {
+        self.checksum = sum_words(&self.bytes);
+    }
+
+    pub(crate) fn is_intact(&self) -> bool {
+        sum_words(&self.bytes) == self.checksum
     }
 
     pub(crate) fn get_parts(&self) -> KeyParts<'_> {

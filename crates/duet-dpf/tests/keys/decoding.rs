@@ -89,8 +89,9 @@ fn fuzzed_shares_are_rejected_or_evaluate() {
         }
         let is_resized = part.len() != length;
         let result = if case % 2 == 0 {
-            UpdateKey::decode(&catalog, party, &parts[0], &parts[1])
-                .map(|key| evaluator.check_keys(&challenge, &[(&key, &range_challenge)], Some(&mut accumulator)).len())
+            UpdateKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| {
+                evaluator.check_keys(&challenge, &[(&key, &range_challenge)], Some(&mut accumulator)).unwrap().len()
+            })
         } else {
             FetchKey::decode(&catalog, party, &parts[0], &parts[1]).map(|key| operators.answer_fetches(&[key]).len())
         };

@@ -116,6 +116,7 @@ fn a_flipped_payload_bit_fails_the_checksum_of_each_row_that_it_changes() {
     for offset in [0, 100, 255, 256, 263, 264, 279] {
         let mut keys = PARTIES.map(|party| fixture.decode_update(party, &shares));
         keys[1].as_bytes_mut()[32 + 280 * 17 + offset] ^= 4;
+        keys[1].recompute_checksum();
         let mut totals = decode_full_totals(&open_totals(&evaluator, &widths, &keys));
         totals.retain(|total| *total != RowTotal::new([0; LANE_COUNT]));
         assert!(!totals.is_empty() && totals.iter().all(|total| total.compute_residual() != 0), "offset={offset}");
@@ -195,7 +196,7 @@ fn compare_passes(fixture: &mut Fixture, party: Party, layouts: &[Vec<Option<Wid
                     Sign::Plus => {
                         check_lists.push(check_sparsity(&evaluator, &challenge, &keys, Some(&mut accumulator)))
                     }
-                    Sign::Minus => evaluator.accumulate(&keys, Sign::Minus, &mut accumulator),
+                    Sign::Minus => evaluator.accumulate(&keys, Sign::Minus, &mut accumulator).unwrap(),
                 }
                 let (end, split) = (widths.len() as u32, fixture.rng.random_range(0..=widths.len() as u32));
                 let actual = [accumulator.read_totals(0..split), accumulator.read_totals(split..end)].concat();
@@ -205,34 +206,6 @@ fn compare_passes(fixture: &mut Fixture, party: Party, layouts: &[Vec<Option<Wid
                 let actual = checks.iter().map(|check| (check.opening(), check.finish(&bytemuck::cast(peer_opening))));
                 assert!(actual.eq(expected_checks.iter().copied()), "{evaluator:?} batch_size={batch_size}");
             }
-        }
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// Returns the rows whose checksum fails in the difference of `keys`. Both operators learn them.
-    fn list_failed_rows(fixture: &Fixture, keys: &[duet_dpf::UpdateKey; 2]) -> Vec<u32> {
-        let widths = vec![Some(Width::Bits32); fixture.row_count];
-        let totals = decode_full_totals(&open_totals(&fixture.build_fastest_evaluator(), &widths, keys));
-        (0..).zip(totals).filter(|(_, total)| total.compute_residual() != 0).map(|(row, _)| row).collect()
-    }
-
-    /// One bit flips in the helper's copy of a payload. The leader makes the same flip in its own copy, which cancels
-    /// the error in every row except the one that the upload changes.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the released total shows a row of the upload")]
-    fn a_memory_error_at_an_operator_does_not_show_a_row_to_the_other() {
-        let mut fixture = Fixture::new(5000);
-        let rows = fixture.sample_rows();
-        let shares = fixture.generate_update(&rows).0;
-        for slot in 0..10 {
-            let mut keys = PARTIES.map(|party| fixture.decode_update(party, &shares));
-            keys.iter_mut().for_each(|key| key.as_bytes_mut()[32 + 280 * slot] ^= 4);
-            let is_shown = matches!(list_failed_rows(&fixture, &keys)[..], [row] if rows.contains(&row));
-            assert!(!is_shown, "the released total shows a row of the upload");
         }
     }
 }

@@ -74,7 +74,7 @@ fn the_version_2_vectors_give_their_committed_results() {
         assert_eq!(error, Some(Error::UnsupportedVersion { expected: 3, actual: 2 }));
         let key = UpdateKey::decode_stored(&catalog, party, &public_share, &secret_share).unwrap();
         let mut accumulator = create_accumulator(&evaluator, &vec![Some(Width::Bits32); ROW_COUNT as usize]);
-        evaluator.accumulate(&[&key], Sign::Plus, &mut accumulator);
+        evaluator.accumulate(&[&key], Sign::Plus, &mut accumulator).unwrap();
         assert_eq!(blake3::hash(&read_all_totals(&accumulator)).to_string(), expected[name]["update_blake3"]);
     }
 }
@@ -97,7 +97,7 @@ fn keys_of_versions_2_and_3_share_a_pass_on_every_backend() {
     }
     for evaluator in fixture.list_evaluators() {
         let mut accumulator = create_accumulator(&evaluator, &widths);
-        evaluator.accumulate(&Vec::from_iter(&keys), Sign::Plus, &mut accumulator);
+        evaluator.accumulate(&Vec::from_iter(&keys), Sign::Plus, &mut accumulator).unwrap();
         assert!(read_all_totals(&accumulator) == expected, "{evaluator:?}");
     }
 }

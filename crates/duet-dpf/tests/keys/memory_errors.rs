@@ -1,13 +1,13 @@
 //! A key that has changed in memory is detected before any result of it leaves its machine.
 
-use duet_dpf::{CheckedRows, RangeChallenge};
 use duet_dpf::{
-    Error, KeyShares, LANE_COUNT, Row, RowTotal, Verdict, generate_session, generate_update, verify_update,
+    CheckedRows, Error, KeyShares, LANE_COUNT, RangeChallenge, Row, RowTotal, Sign, Verdict, generate_session,
+    generate_update, verify_update,
 };
 use rand::RngExt;
 
 use crate::range::{LIMITS, decide_verdict};
-use crate::support::Fixture;
+use crate::support::{Fixture, PARTIES, create_accumulator};
 
 #[test]
 fn the_phone_accepts_its_own_keys_and_no_other_rows() {
@@ -62,6 +62,33 @@ fn the_phone_detects_exactly_the_bit_flips_that_the_operators_would_see() {
         harmless_count += usize::from(is_harmless);
     }
     assert!((1..300).contains(&harmless_count), "harmless_count={harmless_count}");
+}
+
+/// One bit flips in an operator's copy of a key. The other operator could make the same flip in its own copy, which would
+/// cancel the error in every row except one that the upload changes.
+#[test]
+fn a_memory_error_at_an_operator_does_not_show_a_row_to_the_other() {
+    let mut fixture = Fixture::new(5000);
+    let (evaluator, (shares, _)) = (fixture.build_fastest_evaluator(), generate_honest_update(&mut fixture));
+    let range_challenge = RangeChallenge::new(&fixture.catalog, &[1; 32], Some(LIMITS), &CheckedRows::All);
+    let (challenge, widths) = (evaluator.prepare_challenge(&[2; 32]), fixture.sample_widths(1.0));
+    for party in PARTIES {
+        let (intact_key, mut key) = (fixture.decode_update(party, &shares), fixture.decode_update(party, &shares));
+        let byte_count = key.as_bytes_mut().len();
+        let offsets = (0..10).map(|slot| 32 + 280 * slot).chain((0..byte_count).step_by(9973)).chain([byte_count - 1]);
+        for offset in offsets {
+            key.as_bytes_mut()[offset] ^= 4;
+            let (mut accumulator, keys) = (create_accumulator(&evaluator, &widths), [&intact_key, &key]);
+            let checked_keys = keys.map(|key| (key, &range_challenge));
+            let errors = [
+                evaluator.accumulate(&keys, Sign::Plus, &mut accumulator).err(),
+                evaluator.check_keys(&challenge, &checked_keys, Some(&mut accumulator)).err(),
+                evaluator.check_keys(&challenge, &checked_keys, None).err(),
+            ];
+            assert_eq!(errors, [const { Some(Error::DamagedKey) }; 3], "offset={offset}");
+            key.as_bytes_mut()[offset] ^= 4;
+        }
+    }
 }
 
 fn generate_honest_update(fixture: &mut Fixture) -> (KeyShares, Vec<(u32, Row)>) {

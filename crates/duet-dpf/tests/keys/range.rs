@@ -250,7 +250,11 @@ fn start_checks(
 ) -> [CheckState; 2] {
     let keys = PARTIES.map(|party| fixture.decode_update(party, shares));
     let sparsity_challenge = evaluator.prepare_challenge(&fixture.rng.random());
-    evaluator.check_keys(&sparsity_challenge, &keys.each_ref().map(|key| (key, challenge)), None).try_into().unwrap()
+    evaluator
+        .check_keys(&sparsity_challenge, &keys.each_ref().map(|key| (key, challenge)), None)
+        .unwrap()
+        .try_into()
+        .unwrap()
 }
 
 pub fn decide_verdict(
@@ -286,7 +290,7 @@ fn compare_messages(fixture: &mut Fixture, checked_rows: &[CheckedRows], upload_
     for evaluator in fixture.list_evaluators() {
         let challenge = evaluator.prepare_challenge(&[0; 32]);
         for mut accumulator in [Some(create_accumulator(&evaluator, &widths)), None] {
-            let states = pool.install(|| evaluator.check_keys(&challenge, &keys, accumulator.as_mut()));
+            let states = pool.install(|| evaluator.check_keys(&challenge, &keys, accumulator.as_mut()).unwrap());
             let actual = states.as_chunks().0.iter().map(|[leader, helper]| {
                 let choices = helper.create_choices();
                 [borsh::to_vec(&leader.answer_choices(&choices).unwrap()).unwrap(), borsh::to_vec(&choices).unwrap()]

@@ -102,7 +102,9 @@ pub fn check_sparsity(
     accumulator: Option<&mut Accumulator>,
 ) -> Vec<CheckState> {
     let range_challenge = RangeChallenge::new(evaluator.catalog(), &[0; 32], None, &CheckedRows::All);
-    evaluator.check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), accumulator)
+    evaluator
+        .check_keys(challenge, &Vec::from_iter(keys.iter().map(|&key| (key, &range_challenge))), accumulator)
+        .unwrap()
 }
 
 pub fn create_accumulator(evaluator: &Evaluator, widths: &[Option<Width>]) -> Accumulator {
@@ -116,8 +118,8 @@ pub fn read_all_totals(accumulator: &Accumulator) -> Vec<u8> {
 /// Returns the encoding of the leader's share minus the helper's.
 pub fn open_totals(evaluator: &Evaluator, widths: &[Option<Width>], [leader, helper]: &[UpdateKey; 2]) -> Vec<u8> {
     let mut accumulator = create_accumulator(evaluator, widths);
-    evaluator.accumulate(&[leader], Sign::Plus, &mut accumulator);
-    evaluator.accumulate(&[helper], Sign::Minus, &mut accumulator);
+    evaluator.accumulate(&[leader], Sign::Plus, &mut accumulator).unwrap();
+    evaluator.accumulate(&[helper], Sign::Minus, &mut accumulator).unwrap();
     read_all_totals(&accumulator)
 }
 

@@ -84,8 +84,10 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
             let fetch_keys =
                 [FetchKey::decode(&catalog, party, &fetch.public_share, fetch.secret_share(party)).unwrap()];
             let mut accumulator = create_accumulator(&evaluator, &widths);
-            let check =
-                evaluator.check_keys(&challenge, &[(&update_key, &range_challenge)], Some(&mut accumulator)).remove(0);
+            let check = evaluator
+                .check_keys(&challenge, &[(&update_key, &range_challenge)], Some(&mut accumulator))
+                .unwrap()
+                .remove(0);
             let answer = fetch_evaluator.answer_fetches(&fetch_keys, &serving_table).unwrap().remove(0);
             (read_all_totals(&accumulator), answer, check)
         });

@@ -1,6 +1,7 @@
 //! Flips bits in a worker's memory on request, to test that no such error reaches a version or a phone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::UpdateKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub enum MemoryRegion {
     Shard,
     /// A loaded serving table.
     ServingTable,
+    /// A decoded update key before its checksum is computed. Only its results show the error, as with faulty arithmetic.
+    KeyBeforeChecksum,
 }
 
 /// A simulated memory error.
@@ -59,6 +62,15 @@ impl MemoryFaults {
             // A second flip of the same data would undo the first, so a fault that is still set adds the bit.
             *byte = if self.0.lock().0.is_some() { byte.wrapping_add(bit) } else { *byte ^ bit };
         }
+    }
+
+    /// Flips a bit of `key` if the fault is in one of the two regions of keys.
+    pub(crate) fn corrupt_key(&self, key: &mut UpdateKey) {
+        if self.0.lock().0.is_some_and(|fault| fault.region == MemoryRegion::KeyBeforeChecksum) {
+            self.corrupt_bytes(MemoryRegion::KeyBeforeChecksum, key.as_bytes_mut());
+            key.recompute_checksum();
+        }
+        self.corrupt_bytes(MemoryRegion::Key, key.as_bytes_mut());
     }
 
     /// Returns the bit that the caller must flip in its data of `region`, if any.

@@ -239,27 +239,32 @@ async fn the_operators_can_agree_to_check_every_row() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_memory_error_in_a_payload_rejects_nobody() {
-    let cluster = start_cluster(|options| options.workers_per_operator = 3).await;
-    for (round, party) in (0..).zip(PARTIES) {
-        // The flipped bit is in the slot of some rows. No key covers it, so each of them gets a random lane.
-        let fault =
-            MemoryFault { region: MemoryRegion::Key, bit_index: 8 * (PAYLOAD_OFFSET + 1), is_persistent: false };
-        let workers = Vec::from_iter(list_nodes(&cluster, NodeRole::Worker).filter(|node| node.id.party == party));
-        join_all(workers.iter().map(|worker| cluster.set_memory_fault(worker, Some(fault)))).await;
-        let upload = seal_rows(&cluster, &cluster.create_device(), round, create_honest_rows()).await;
-        let error = wait_until_ok(async || {
-            let worker = cluster.connection.choose_worker(None).await?;
-            let result = cluster.connection.send_upload(&worker, &upload.token, &upload.request).await;
-            let error = result.expect_err("the memory error had no effect");
-            assert_eq!(error.get_outcome(), Outcome::Refused, "{error}");
-            ensure!(error.to_string().contains("has made an error in checking"), "{error}");
-            Ok(error)
-        })
-        .await;
-        assert!(error.is_transient());
-        join_all(workers.iter().map(|worker| cluster.set_memory_fault(worker, None))).await;
-        assert_eq!(cluster.send_upload(&upload).await, Round(round));
-        complete_round(&cluster, round, &[&upload]).await;
+    let errors = [
+        (MemoryRegion::KeyBeforeChecksum, "has made an error in checking"),
+        (MemoryRegion::Key, "cannot check uploads"),
+    ];
+    for (region, expected_error) in errors {
+        let cluster = start_cluster(|options| options.workers_per_operator = 3).await;
+        for (round, party) in (0..).zip(PARTIES) {
+            // The flipped bit is in the slot of some rows. No key covers it, so each of them gets a random lane.
+            let fault = MemoryFault { region, bit_index: 8 * (PAYLOAD_OFFSET + 1), is_persistent: false };
+            let workers = Vec::from_iter(list_nodes(&cluster, NodeRole::Worker).filter(|node| node.id.party == party));
+            join_all(workers.iter().map(|worker| cluster.set_memory_fault(worker, Some(fault)))).await;
+            let upload = seal_rows(&cluster, &cluster.create_device(), round, create_honest_rows()).await;
+            let error = wait_until_ok(async || {
+                let worker = cluster.connection.choose_worker(None).await?;
+                let result = cluster.connection.send_upload(&worker, &upload.token, &upload.request).await;
+                let error = result.expect_err("the memory error had no effect");
+                assert_eq!(error.get_outcome(), Outcome::Refused, "{error}");
+                ensure!(error.to_string().contains(expected_error), "{error}");
+                Ok(error)
+            })
+            .await;
+            assert!(error.is_transient());
+            join_all(workers.iter().map(|worker| cluster.set_memory_fault(worker, None))).await;
+            assert_eq!(cluster.send_upload(&upload).await, Round(round));
+            complete_round(&cluster, round, &[&upload]).await;
+        }
     }
 }
 

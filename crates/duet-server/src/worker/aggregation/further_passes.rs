@@ -137,12 +137,12 @@ impl FurtherPasses {
                 "a legacy upload is evaluated only in a replicated pass at 32 bits"
             );
             if key_count + uploads.count_uploads() > UPDATE_BATCH_SIZE {
-                (sum, key_count) = (self.add_batches(sum, std::mem::take(&mut loaded)).await, 0);
+                (sum, key_count) = (self.add_batches(sum, std::mem::take(&mut loaded)).await?, 0);
             }
             key_count += uploads.count_uploads();
             loaded.push((uploads, keys));
         }
-        let sum = self.add_batches(sum, loaded).await;
+        let sum = self.add_batches(sum, loaded).await?;
         Ok(self.compute.run_with(self, Priority::Publication, move |passes| passes.finish_part(id, pass, sum)).await)
     }
 
@@ -156,7 +156,7 @@ impl FurtherPasses {
         self.evaluator.create_layout(widths)
     }
 
-    async fn add_batches(self: &Arc<Self>, mut sum: Sum, batches: Vec<(UploadSet, LoadedKeys)>) -> Sum {
+    async fn add_batches(self: &Arc<Self>, mut sum: Sum, batches: Vec<(UploadSet, LoadedKeys)>) -> Result<Sum> {
         let add = move |passes: &Self| {
             let mut current = Vec::new();
             for (uploads, keys) in &batches {
@@ -169,9 +169,10 @@ impl FurtherPasses {
                 }
             }
             let keys = sum.record_batches(Sign::Plus, current);
-            passes.evaluator.accumulate(&keys, Sign::Plus, &mut sum.accumulator);
+            let result = passes.evaluator.accumulate(&keys, Sign::Plus, &mut sum.accumulator);
+            result.inspect_err(|_| passes.events.push(Event::WrongCheck(passes.identity.id), false))?;
             passes.metrics.record_batch("further", keys.len());
-            sum
+            Ok(sum)
         };
         self.compute.run_with(self, Priority::Publication, add).await
     }

@@ -14,7 +14,7 @@ use crate::Segment;
 use crate::segment::StoredUpload;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::keyring::Keyring;
-use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
+use crate::worker::memory_faults::MemoryFaults;
 use crate::worker::storage::Storage;
 use crate::worker::{Identity, Shared};
 
@@ -25,7 +25,7 @@ pub(crate) struct SegmentKeys(Arc<[Option<UpdateKey>]>);
 impl SegmentKeys {
     pub(crate) fn new(mut keys: Vec<Option<UpdateKey>>, faults: &MemoryFaults) -> Self {
         if let Some(key) = keys.iter_mut().flatten().next() {
-            faults.corrupt_bytes(MemoryRegion::Key, key.as_bytes_mut());
+            faults.corrupt_key(key);
         }
         Self(keys.into())
     }

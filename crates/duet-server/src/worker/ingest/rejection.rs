@@ -78,8 +78,8 @@ impl Ingest {
         };
         let (sparsity, range) = (self.get_sparsity_challenge(version).await?, self.get_range_challenge(version).await?);
         let check = move |ingest: &Self| {
-            let check = ingest.evaluator.check_keys(&sparsity, &[(&key, &range)], None).remove(0);
-            transcript.recompute(party, &check)
+            let check = ingest.evaluator.check_keys(&sparsity, &[(&key, &range)], None)?.remove(0);
+            anyhow::Ok(transcript.recompute(party, &check)?)
         };
         Ok(Ok(Some(self.compute.run_with(&self, Priority::Check, check).await?.compute_hash())))
     }

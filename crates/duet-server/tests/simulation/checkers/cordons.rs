@@ -63,8 +63,8 @@ impl CordonChecker {
     pub fn check_repeated_errors(&self, repeated_round_count: usize) {
         let Some(fault) = self.last_fault else { return };
         let is_always_wrong = match fault.region {
-            MemoryRegion::Key => fault.bit_index < KEY_ROOT_BITS,
-            region => region == MemoryRegion::Shard,
+            MemoryRegion::KeyBeforeChecksum => fault.bit_index < KEY_ROOT_BITS,
+            region => matches!(region, MemoryRegion::Key | MemoryRegion::Shard),
         };
         for (worker, (_, rounds)) in &self.flips {
             let is_cordoned = self.cordons.get(worker).is_some_and(|faults| faults.contains(&Fault::WrongResult));

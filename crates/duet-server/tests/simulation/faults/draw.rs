@@ -180,8 +180,8 @@ impl World {
         }
         use MemoryRegion::*;
         let has_noise = self.topology.deployment.get_parameters().learning.noise.is_some();
-        let regions = [Key, Accumulator, PartialSum, Shard, ServingTable, Noise, Noise];
-        let region = choose(&regions[..if has_noise { 7 } else { 5 }]);
+        let regions = [Key, KeyBeforeChecksum, Accumulator, PartialSum, Shard, ServingTable, Noise, Noise];
+        let region = choose(&regions[..if has_noise { 8 } else { 6 }]);
         // Low bits hit the root of a key and the first row of a shard, which are always in use.
         let bit_index = rand::random_range(0..choose(&[128, 4096, 1 << 32]));
         Some(Effect::MemoryFault(target, MemoryFault { region, bit_index, is_persistent }))

@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use duet_control::Event;
 use duet_control::aggregation::{
     AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
     VersionWidths,
 };
+use duet_control::{Event, WorkerId};
 use duet_dpf::{Challenge, CheckState, Evaluator, Layout, RangeChallenge, Sign};
 use duet_ledger::SegmentId;
 use duet_protocol::{Round, Version};
@@ -38,6 +38,7 @@ use crate::worker::view::View;
 pub(super) type SharedSum = Arc<RwLock<Option<Sum>>>;
 
 pub(crate) struct FirstPass {
+    id: WorkerId,
     evaluator: Arc<Evaluator>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
@@ -85,12 +86,13 @@ struct Arrival {
     challenges: Challenges,
     uploads: UploadSet,
     keys: SegmentKeys,
-    response: oneshot::Sender<Vec<CheckState>>,
+    response: oneshot::Sender<Result<Vec<CheckState>, duet_dpf::Error>>,
 }
 
 impl FirstPass {
     pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>) -> Self {
         Self {
+            id: shared.identity.id,
             evaluator: shared.evaluator.clone(),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
@@ -117,7 +119,7 @@ impl FirstPass {
         let (response, receiver) = oneshot::channel();
         self.state.lock().arrivals.push_back(Arrival { round, challenges, uploads, keys, response });
         self.work_signal.notify_one();
-        receiver.await.context("the worker is stopping")
+        Ok(receiver.await.context("the worker is stopping")??)
     }
 
     /// Opens the first `upload_count` uploads of a verified `segment`, which another worker has authenticated.

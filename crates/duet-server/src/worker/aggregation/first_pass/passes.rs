@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::Event;
 use duet_control::aggregation::{AggregationEvent, CLAIM_LIFETIME, Change, UploadSet};
-use duet_dpf::{Accumulator, Layout, Sign, UpdateKey};
+use duet_dpf::{Accumulator, Error, Layout, Sign, UpdateKey};
 use duet_protocol::Round;
 use tokio::time::{Instant, timeout};
 
@@ -73,6 +74,14 @@ impl FirstPass {
             anyhow::Ok((arrivals, checks))
         };
         let (arrivals, checks) = self.compute.run_with(self, Priority::Evaluation, check).await?;
+        let checks = match checks {
+            Ok(checks) => checks,
+            Err(error) => {
+                self.handle_damaged_key(target.as_ref(), &error);
+                arrivals.into_iter().for_each(|arrival| _ = arrival.response.send(Err(error.clone())));
+                return Ok(true);
+            }
+        };
         if let Some(target) = target {
             let deadline = self.start_time.elapsed() + CLAIM_LIFETIME;
             self.end_pass(&target, |accumulator| {
@@ -83,7 +92,7 @@ impl FirstPass {
         }
         let mut checks = checks.into_iter();
         for arrival in arrivals {
-            let _ = arrival.response.send(checks.by_ref().take(arrival.uploads.count_uploads()).collect());
+            let _ = arrival.response.send(Ok(checks.by_ref().take(arrival.uploads.count_uploads()).collect()));
         }
         Ok(true)
     }
@@ -98,10 +107,13 @@ impl FirstPass {
             let kind = if sign == Sign::Plus { "addition" } else { "subtraction" };
             let batches = changes.iter().map(|change| (change.uploads, &change.keys));
             first_pass.evaluate_batches(&pass_target, kind, sign, batches, |keys, accumulator| {
-                first_pass.evaluator.accumulate(keys, sign, accumulator);
+                first_pass.evaluator.accumulate(keys, sign, accumulator)
             })
         };
-        self.compute.run_with(self, Priority::Evaluation, evaluate).await?;
+        if let Err(error) = self.compute.run_with(self, Priority::Evaluation, evaluate).await? {
+            self.handle_damaged_key(Some(&target), &error);
+            return Ok(true);
+        }
         self.end_pass(&target, |accumulator| {
             for index in batch_indices {
                 accumulator.state.handle_completion(index);
@@ -125,28 +137,44 @@ impl FirstPass {
         Some((state.start_pass(round)?, changes))
     }
 
-    /// Calls `kernel` with the keys of `batches` and the accumulator of `target`.
+    /// Calls `kernel` with the keys of `batches` and the accumulator of `target`, which it empties if `kernel` fails.
     fn evaluate_batches<'a, T>(
         &self,
         target: &Target,
         kind: &str,
         sign: Sign,
         batches: impl Iterator<Item = (UploadSet, &'a SegmentKeys)>,
-        kernel: impl FnOnce(&[&UpdateKey], &mut Accumulator) -> T,
-    ) -> Result<T> {
-        let mut sum = target.sum.write();
-        let sum = match &mut *sum {
+        kernel: impl FnOnce(&[&UpdateKey], &mut Accumulator) -> Result<T, Error>,
+    ) -> Result<Result<T, Error>> {
+        let mut locked_sum = target.sum.write();
+        let sum = match &mut *locked_sum {
             Some(sum) => sum,
             empty => empty.insert(Sum::new(target.layout.clone(), self.keyring.get_secrets()?.derive_multiset_key())?),
         };
         let keys = sum.record_batches(sign, batches);
         let start_time = Instant::now();
         let output = kernel(&keys, &mut sum.accumulator);
+        if output.is_err() {
+            *locked_sum = None;
+            return Ok(output);
+        }
         self.state.lock().throughput.record_pass(keys.len(), start_time.elapsed());
         self.faults.corrupt_bytes(MemoryRegion::Accumulator, sum.accumulator.as_bytes_mut());
         self.metrics.record_batch(kind, keys.len());
         self.metrics.evaluated_uploads.inc_by(if sign == Sign::Plus { keys.len() as u64 } else { 0 });
         Ok(output)
+    }
+
+    /// Drops all that can hold a damaged key or its shares. The primary assigns the accumulator's batches again.
+    fn handle_damaged_key(&self, target: Option<&Target>, error: &Error) {
+        tracing::warn!(%error, "discarding the results of a pass");
+        self.events.push(Event::WrongCheck(self.id), false);
+        self.state.lock().claimed_keys.clear();
+        let is_current = |target: &&Target| self.state.lock().find_accumulator(target.round, &target.sum).is_some();
+        if let Some(target) = target.filter(is_current) {
+            self.discard_rounds(|round| round == target.round);
+            self.push_event(AggregationEvent::AccumulatorLost(target.round), true);
+        }
     }
 
     /// Calls `record` unless the accumulator was discarded during the pass.

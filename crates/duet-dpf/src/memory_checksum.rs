@@ -1,0 +1,12 @@
+//! Detects a change of memory that should stay constant.
+
+/// A sum, which takes as long as reading `bytes`. It changes with any error within one 64-bit word.
+#[inline(always)]
+pub(crate) fn sum_words(bytes: &[u8]) -> u64 {
+    let (words, last_bytes) = bytes.as_chunks();
+    let mut sum = last_bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    for &word in words {
+        sum = sum.wrapping_add(u64::from_le_bytes(word));
+    }
+    sum
+}
