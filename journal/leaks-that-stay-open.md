@@ -16,7 +16,5 @@ The project's own records list these, and a tester that is a language model foun
 | Leak | What a fix takes | Expected failure |
 |---|---|---|
 | A marked version | Authenticated totals, or [a separate round for each base version](deviating-operator.md#what-stays-open) | `a_version_that_one_phone_trains_on_does_not_show_its_rows` |
-| A memory error on the phone | A check of the sealed key's checksums that opens no row. The operators' test of each row is what finds their own errors. | `a_memory_error_on_the_phone_does_not_show_its_rows` |
-| A memory error at an operator | Computing every total twice before its release. One share alone looks random, so it cannot be checked. | `a_memory_error_at_an_operator_does_not_show_a_row_to_the_other` |
 | Foreign blocks in a damaged copy | A checksum for each block of a stored file. Sending no damaged copy would lose acked uploads that [four copies recover](damaged-copies.md#reconstruction). | `a_damaged_copy_gives_the_other_operator_no_foreign_block` |
 | The bindings convert the ratings before a delay is drawn | Passing the ratings in a separate call. The generated code converts them before the SDK runs. | `test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings` |

@@ -125,7 +125,7 @@ pub enum Event {
     TaskEnded(Task),
     /// The worker has observed a fault in this worker of its operator, which may be itself.
     Fault(WorkerId, Fault),
-    /// Other workers have outvoted this worker of the operator in the check of one upload.
+    /// Other workers have outvoted this worker of the operator in the check of one upload, or a key has changed in its memory.
     WrongCheck(WorkerId),
     /// The worker is cordoned, and has accepted a connection from another and written and synced a file.
     ProbePassed,

@@ -59,7 +59,9 @@ impl UpdateKind {
             }
             row
         };
-        let draw_small_row = || set_counts(std::array::from_fn(|_| rand::random_range(-3..=3)));
+        // The last lane fits in a narrow total only if it is zero.
+        let draw_small_lane = |lane: usize| rand::random_range(-3..=3) * i32::from(lane + 1 < LANE_COUNT);
+        let draw_small_row = || set_counts(std::array::from_fn(draw_small_lane));
         let mut rows: BTreeMap<u32, Row> =
             draw_row_indices(catalog_rows).into_iter().map(|index| (index, draw_small_row())).collect();
         let (index, lane) = (choose(&list_frequent_rows(catalog_rows)), rand::random_range(0..LANE_COUNT));
@@ -78,7 +80,9 @@ impl UpdateKind {
             Self::ForgedRareRow => {
                 _ = rows.insert(rand::random_range(0..catalog_rows), set_counts([1 << 20; LANE_COUNT]))
             }
-            Self::PopularRow => _ = rows.insert(0, [200; LANE_COUNT]),
+            Self::PopularRow => {
+                _ = rows.insert(0, std::array::from_fn(|lane| if lane + 1 < LANE_COUNT { 200 } else { 0 }))
+            }
             Self::SuddenHit => {
                 _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, set_counts([100; LANE_COUNT]))
             }
