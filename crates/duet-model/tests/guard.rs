@@ -355,6 +355,22 @@ fn a_state_of_another_format_version_is_refused() {
     assert!(GuardState::decode(&[4]).unwrap_err().to_string().contains("format version 4"));
 }
 
+mod known_issues {
+    use super::*;
+
+    /// The operators see only the sum of a round, which does not determine its honest part.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the reversal has cancelled honest contributions")]
+    fn a_reversal_of_an_unchecked_row_keeps_its_honest_contributions() {
+        let mut model = Model::with_options(&Settings::default(), LARGE_CATALOG, FIRST_ROUND, 1);
+        let (honest_sum, mut sum) = (create_sum(10, 1, 1), create_sum(1, 1 << 20, 0));
+        add_lanes(&mut sum, &honest_sum);
+        model.list_failures(&[sum, ZERO]);
+        assert!(model.rows == [honest_sum], "the reversal has cancelled honest contributions");
+    }
+}
+
 /// Returns a sum that is empty, plausible, near the limits or arbitrary.
 fn draw_sum(upload_count: u32, rng: &mut ChaCha12Rng) -> Row {
     let count = rng.random_range(0..=upload_count as i32) >> rng.random_range(0..6);
