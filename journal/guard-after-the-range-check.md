@@ -1,0 +1,52 @@
+# The guard after the range check
+
+## The problem
+
+The guard could only reverse a row's whole sum, with its honest contributions, and had to keep anything that honest phones could sum to. One forged hit left up to 33% more RMSE. The range check now stops both before the ack, but in a large catalog only in
+some rows. That left three questions: which rows, what the guard may still reverse, and what can go.
+
+## Which rows
+
+| Option | Result |
+|---|---|
+| The top rows of the whole table by the count lane | Needs every shard, so a builder cannot know whether a row was checked. The count lane also misses new hits. |
+| The top 1/64 of each shard | Local, but if popular rows are adjacent, nearly all of them miss the quota. |
+| Every row above a share of the round | Local, and bounded, because an upload has 300 rows. By calculation it selects only about 2,000 of 2,000,000 rows at a Zipf exponent of 0.85, and almost none under the ranking rule. |
+| The union of the last two, and the reversed rows | Chosen |
+
+The first version selected anew in every version, and kept for each row the version since which it had been selected. That fails after a restart: old serving shards are deleted, so nobody has the set of an older base version. The newest state now holds the sets
+of all admissible periods, at the start of the trailer so that a worker decodes nothing else.
+
+## What may be reversed
+
+A limit near the honest one would let a value that the check admits cancel honest contributions. So a row that is checked in every admissible base version is never reversed, and any other has a margin of 128 contributions, because the check admits up to 88 times a scalar's limit and
+almost never 100 times the norm.
+
+The margin has a price. With only a quarter of MovieLens 100K checked, 120 times the limits in 50 unchecked rows raised RMSE by 11 to 12%, whereas garbage in the same rows was reversed and cost nothing. On the rarest rows of goodbooks-10k it was 0.36%. Small catalogs are therefore checked
+whole, and the public set of a large one has at least 16,384 rows or a quarter. A margin of 32 would gain only a factor of 2, because a forger can also claim 44 contributions.
+
+Whether a round holds unchecked uploads of 0.4.0 comes from the ledger. Inferring it from the state's format missed round 0, whose state is empty in every release.
+
+## What was deleted
+
+- The bounds on each row's embedding over the last `max_staleness` versions, and the tail bounds on the phones' noise. The clip gives a deterministic bound.
+- The reports of unusual values, with their copies of two rows each. One device can no longer cause such values in a checked row.
+- Surges in the differential-privacy mode, and the exception for phones of 0.3.0.
+
+A round over 2,000,000 rows takes 0.24 to 0.32 s, where 0.4.0 documented 0.65 s on another machine. The marks against forged counts stay: 22 forged contributions are still a surge in a rare row.
+
+## The device limit and lasting traffic
+
+A row became frequent after `rounds_per_epoch / 8` active rounds in two epochs. One device has 4 listings in an epoch, and the guard's two periods can overlap three of the limit's, so it could open a row if an epoch had under 104 rounds. The minimum is now 13 from 26 rounds
+an epoch. Below that a frequent row could not reach 13 reliably, so the limit stays.
+
+## What remains
+
+`docs/guard.md` has the measurements. The target was that one device raises RMSE by less than 1%. Every forgery of the earlier tables is now rejected, and values at the limits cost at most 0.2%. A forgery that is tuned to what the check admits, on the rarest rows, misses the target:
+1.1% on goodbooks-10k and 2.2% on MovieLens 100K after 8 uploads. Rare rows never get repeats, so nothing corrects them, and the damage grows with further epochs.
+
+The worst one lowers the count, which is the divisor. The check tests that lane with random signs, so it admits -4 as readily as 4. Summing it without signs, as for the activity lane, would reject that upload and leave 0.99% and 1.47%. That is not built.
+
+## The simulator
+
+Simulated phones had a retry timeout of 30 days, so the SDK waited out the device limit instead of returning. Sixteen such phones held every slot of `operator-updates.toml`, and the run stalled. The timeout is now at most the limit's delay.
