@@ -191,7 +191,7 @@ async fn the_differential_privacy_mode_checks_every_row_of_a_large_catalog() {
     assert_eq!(cluster.send_upload(&honest).await, Round(0));
 }
 
-/// The secret sample would catch all 8 forgeries once in 2^40 runs.
+/// The secret sample alone would almost never catch all forgeries.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_catalog_checks_the_popular_rows_of_older_base_versions_after_a_restart() {
     let cluster = start_cluster(|options| {
