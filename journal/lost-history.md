@@ -26,10 +26,13 @@ the helper's token. The leader asks the helper only if its own table says so, wh
 |---|---|
 | In the ledger's state | 640 MB in every snapshot and checkpoint |
 | A B-tree on disk | A random page for each upload, at least 3 MB/s, on the disk whose syncs delay every ack |
-| **In each coordinator's memory, with a log** | MEMORY_FIGURE, and 15 KB/s of appends without a sync |
+| **In each coordinator's memory, with a log** | 1.2 GB of memory (measured), and 15 KB/s of appends without a sync |
 
 The log needs no sync, because the Raft log is replayed and the other coordinators have the same records. A coordinator merges their tables at its start and after a snapshot. Nothing copies a table between the operators, because the two must be
 independent evidence.
+
+Inserting 40 million random subjects took 124 s in a development build on a busy Intel Xeon, so a coordinator loads its log in the background. If it becomes the primary before that ends, sessions wait
+for it. Asking another coordinator meanwhile would remove that wait, and is not built.
 
 **What the phone withholds.** It cannot know which ratings it has sent, so it marks all that it has at that moment. If it has none, the mark waits for the first session that has any.
 

@@ -64,7 +64,7 @@ spec:
             httpGet: {path: /readyz, port: monitor}
             periodSeconds: 2
           resources:
-            requests: {cpu: "2", memory: 2Gi}
+            requests: {cpu: "2", memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
