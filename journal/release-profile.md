@@ -1,0 +1,35 @@
+# The release profile
+
+## Problem
+
+The README's first command is a release build. It took 345 s on 4 cores of an AMD EPYC with AVX2, and the program had 256 MB. The aim was half
+that time and under 50 MB, at no cost to the kernels.
+
+## Options
+
+All on the sources of 0.4.0. CPU times are from one build each, on a loaded Xeon.
+
+| Profile | CPU time of the build | Program |
+|---|---|---|
+| Thin LTO, line tables (0.4.0) | Not measured | 256 MB |
+| Thin LTO, no debug information | 1,832 s, of which the final crate with LTO is 1,011 | 60 MB, or 47 without symbols |
+| The same with 2 codegen units | 1,800 s | 46 MB, or 37 without symbols |
+| No LTO, 4 codegen units | 1,156 s | 47 MB |
+
+A fifth of the code was copies of `drop_in_place`, one in each codegen unit that needs it. That is why fewer units give a smaller program.
+
+I expected that the kernels would not notice LTO, because they are inlined within one crate. They did. In four alternating runs on the EPYC,
+the last profile built in 220 s instead of 345, but:
+
+| | Thin LTO | No LTO |
+|---|---|---|
+| `update_ns_per_row` at 2,000,000 rows | 8.11 to 8.48 | 8.81 to 8.96 |
+| `verify_ns_per_row` | 2.21 to 2.28 | 2.81 to 2.92 |
+| The servers' CPU seconds for 3 rounds of 4,000 phones over 200,000 rows | 202 to 239, median 213 | 216 to 243, median 233 |
+
+## Decision
+
+Thin LTO stays, so the build time is not halved: 9% of the servers' CPU costs more than two minutes once. The profile drops the debug
+information, uses 4 codegen units and strips the program. `--profile profiling` builds the same code with symbols and line numbers.
+
+Not tried: finding which calls lose their inlining without LTO. Marking them could allow both.
