@@ -23,15 +23,16 @@ use crate::stall::StallMonitor;
 impl Worker {
     /// Starts a worker whose jobs run on the caller's thread, each between two delays from `get_job_delay`.
     pub fn start_embedded(
-        party: Party,
-        deployment: Deployment,
+        (party, deployment): (Party, Deployment),
         info: WorkerInfo,
+        shares_damaged_copies: bool,
         client: Client,
         disk: Box<dyn Disk>,
         faults: Arc<MemoryFaults>,
         get_job_delay: fn() -> Duration,
     ) -> Result<(Self, Monitor)> {
-        let (identity, compute) = (Identity::new(party, info, deployment), Compute::create_inline(get_job_delay));
+        let identity = Identity { shares_damaged_copies, ..Identity::new(party, info, deployment) };
+        let compute = Compute::create_inline(get_job_delay);
         // Work takes no processor time here. A fixed, arbitrary utilization keeps the roles changing.
         let utilization_percent = rand::random_range(0..=100_u8);
         let meters = (StallMonitor::start_task(), Arc::new(move || utilization_percent) as _);

@@ -51,11 +51,13 @@ fn a_drain_does_not_wait_for_restores_from_hung_disks() {
     });
 }
 
-/// Every copy of the shards and the segments has one flipped bit, and one disk of each operator hangs.
+/// Every copy of the shards and the segments has one flipped bit, and one disk of each operator hangs. That can leave an
+/// operator a single copy, so both share theirs.
 #[test]
 fn a_reconstruction_does_not_wait_for_a_cordoned_worker() {
     assert_within_limit("seconds until three new versions", 30, |directory, has_trigger| {
-        let mut scenario = Scenario::start(directory, Options { catalog_rows: 60_000, ..Options::default() });
+        let options = Options { catalog_rows: 60_000, shares_damaged_copies: true, ..Options::default() };
+        let mut scenario = Scenario::start(directory, options);
         scenario.run_for(15);
         let workers = PARTIES.map(|party| scenario.list_workers(party));
         let all_workers = workers.concat();

@@ -193,9 +193,9 @@ async fn run_worker(
     let info = WorkerInfo { address: id.get_address(), socket_address: None, url, zone: topology.get_zone(id) };
     let deployment = topology.deployment.clone();
     let (EmbeddedWorker { rpc_router, https_router, mut loops }, monitor) = EmbeddedWorker::start_embedded(
-        id.get_party(),
-        deployment,
+        (id.get_party(), deployment),
         info,
+        topology.shares_damaged_copies,
         client,
         Box::new(disk),
         faults,

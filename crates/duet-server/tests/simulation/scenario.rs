@@ -62,6 +62,7 @@ pub struct Options {
     pub round_size: u32,
     pub pass_duration: Duration,
     pub has_noise: bool,
+    pub shares_damaged_copies: bool,
     pub min_workers_for_roles: usize,
 }
 
@@ -77,6 +78,7 @@ impl Default for Options {
             round_size: 1000,
             pass_duration: Duration::from_millis(40),
             has_noise: false,
+            shares_damaged_copies: false,
             min_workers_for_roles: Policy::new(1).min_workers_for_roles,
         }
     }
@@ -271,6 +273,7 @@ fn create_topology(options: &Options) -> Topology {
         phone_count: 0,
         pass_duration: options.pass_duration,
         zone_count: options.zone_count,
+        shares_damaged_copies: options.shares_damaged_copies,
         ..drawn
     }
 }

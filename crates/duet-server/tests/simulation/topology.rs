@@ -65,6 +65,8 @@ pub struct Topology {
     pub pass_duration: Duration,
     /// Workers are assigned to this many zones in turn. With 0 they have none.
     pub zone_count: usize,
+    /// Whether every worker has `--share-damaged-copies`.
+    pub shares_damaged_copies: bool,
 }
 
 impl Topology {
@@ -130,6 +132,7 @@ impl Topology {
             phone_count,
             pass_duration,
             zone_count: choose(&[0, 2, 3]),
+            shares_damaged_copies: false,
         }
     }
 
