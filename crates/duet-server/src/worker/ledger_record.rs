@@ -103,12 +103,13 @@ fn is_covered(record: &LedgerRecord, durable: &Option<LedgerRecord>) -> bool {
 
 /// Returns the facts in the valid files of both formats.
 pub(super) async fn read_record(store: &BlobStore) -> LedgerRecord {
-    let mut record = LedgerRecord::default();
-    if store.has_ledger_record_v1() {
-        record = read_file(store, LEDGER_RECORD_V1_FILE, decode_ledger_record_v1).await;
+    let record = read_file(store, LEDGER_RECORD_FILE, borsh::from_slice).await;
+    if !store.has_ledger_record_v1() {
+        return record;
     }
-    record.merge(&read_file(store, LEDGER_RECORD_FILE, borsh::from_slice).await);
-    record
+    let mut earlier = read_file(store, LEDGER_RECORD_V1_FILE, decode_ledger_record_v1).await;
+    earlier.merge(&record);
+    earlier
 }
 
 /// Returns an empty record if the file is absent or its bytes are invalid. Repeats the read after any I/O error, because
