@@ -8,6 +8,9 @@ ratings. Plain use reached it, and so did every upload in flight during a co-sig
 the roles that an upload replaced, and puts them back only on that signature. The helper signs on a synchronized ledger, and only from final, published versions: the
 whole window is published, or a later change is. A seal is not enough, because the helper commits each block first and that block can be voided.
 
+The first version relayed the signature unchecked. A reviewer that is a language model showed that the helper alone could then reject a retry of a listed upload, sign its expiry, and collect the rows again.
+The leader now makes the same check on its own ledger first (`the_leader_relays_no_false_expiry`).
+
 | Option | Verdict |
 |---|---|
 | The signature inside the `expired` problem | No extra request. But the ledger says `expired` at the seal, before the signature can exist, so the phone would resend a whole upload to ask again. It also misses every other rejection. |

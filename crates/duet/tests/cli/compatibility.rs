@@ -180,6 +180,7 @@ async fn resend_upload(phones: &Phones, state: &[u8], upload: &StoredUpload) -> 
     let mut storage = MemoryStorage::default();
     storage.store([state.strip_suffix(&[0]).unwrap(), &outbox, &empty_update, url].concat().into()).unwrap();
     let result = phones.open_phone(storage.clone()).flush_outbox().await;
+    assert!(!result.as_ref().is_err_and(Error::is_transient), "{result:?}");
     phones.prepare_upload_in(storage).await;
     result.map(|ack| ack.unwrap().get_round())
 }

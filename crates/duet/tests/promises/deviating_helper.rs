@@ -8,10 +8,10 @@ use borsh::BorshDeserialize;
 use duet_client::{Error, ErrorCode};
 use duet_ledger::{CheckedUpload, Receipt};
 use duet_local::{Node, NodeId, NodeRole};
-use duet_protocol::{DeviceId, Digest, Party, Signed, SigningKey};
+use duet_protocol::{DeviceId, Digest, Expiry, OutcomeQuery, Party, Signed, SigningKey};
 use duet_server::Failure;
 use duet_server::api::{
-    BulkPing, FinishRelay, GetBacklog, GetTotal, LeaderMessage, Ping, ReadBlob, RelayResult, RelaySegment,
+    BulkPing, FinishRelay, GetBacklog, GetTotal, LeaderMessage, Ping, ReadBlob, RelayResult, RelaySegment, SignExpiry,
     SignQueryReceipt,
 };
 use duet_transport::{Client, Method, Role, Router, Side, bind_listener, serve_rpc};
@@ -83,6 +83,7 @@ impl DeviatingHelper {
             self.create_route(Self::handle_relay_segment),
             self.create_route(Self::handle_finish_relay),
             self.create_route(Self::handle_sign_query_receipt),
+            self.create_route(Self::sign_any_expiry),
         ];
         routes.into_iter().fold(Router::new(), Router::merge)
     }
@@ -97,6 +98,10 @@ impl DeviatingHelper {
 
     async fn forward_call<M: Method>(self: Arc<Self>, request: M) -> Result<M::Response> {
         Ok(self.client.call(Side::Peer, &self.address, request, TIMEOUT).await?)
+    }
+
+    async fn sign_any_expiry(self: Arc<Self>, request: SignExpiry) -> Result<<SignExpiry as Method>::Response> {
+        Ok(Ok(Ok(self.receipt_key.sign(self.deployment_id, &Expiry(request.query)))))
     }
 
     async fn handle_relay_segment(
@@ -206,4 +211,18 @@ async fn the_leader_submits_no_receipt_for_an_upload_that_the_helper_has_rejecte
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_that_is_damaged_after_its_transfer_rejects_nobody() {
     assert_receipt_is_refused(Deviation::DamagedAnswer).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_relays_no_false_expiry() {
+    let (cluster, _helper) = DeviatingHelper::start().await;
+    let create_upload = async || cluster.create_upload(&cluster.create_device(), 0).await;
+    let (listed, unsent) = (create_upload().await, create_upload().await);
+    cluster.send_upload(&listed).await;
+    let worker = cluster.connection.choose_worker(None).await.unwrap();
+    for (upload, expected) in [(listed, ErrorCode::NotFound), (unsent, ErrorCode::UnknownVersion)] {
+        let query = OutcomeQuery::from_request(upload.request.get_upload_id(), upload.request.as_bytes()).unwrap();
+        let error = cluster.connection.query_expiry(&worker, &upload.token, &query).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(expected), "{error}");
+    }
 }

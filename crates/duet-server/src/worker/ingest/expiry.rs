@@ -14,26 +14,33 @@ use crate::Failure;
 use crate::api::{GetUploadStatus, SignExpiry};
 use crate::worker::keyring::Token;
 
-/// What the helper has established. Unlike a failure, each of these is the same at every worker.
-type Finding = Result<Signature, Failure>;
+/// The inner failure is what the operator has established, and is the same at each of its workers.
+type Finding<T> = Result<Result<T, Failure>, Failure>;
 
 impl Ingest {
-    /// Leader: returns the helper's signature of the [`Expiry`] of `query`.
+    /// Leader: returns the helper's signature of the [`Expiry`] of `query`. It checks the statement first, because the helper
+    /// alone could otherwise collect the rows of a listed upload again.
     pub(crate) async fn handle_expiry_query(&self, query: OutcomeQuery, token: Token) -> Result<Signature, Failure> {
-        token.claims.authorize_key(&query.device_key)?;
+        self.check_expiry(&query, &token).await??;
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
         let request = SignExpiry { query, token: token.get_helper_token() };
         self.network.call_hedged(Side::Peer, &helpers, request).await?.1
     }
 
-    /// Helper: signs the expiry only on the evidence of its own ledger and its own lists.
-    pub(super) async fn handle_sign_expiry(self: Arc<Self>, request: SignExpiry) -> Result<Result<Finding, Failure>> {
-        Ok(self.sign_expiry(request).await)
+    pub(super) async fn handle_sign_expiry(self: Arc<Self>, request: SignExpiry) -> Result<Finding<Signature>> {
+        let SignExpiry { query, token } = request;
+        let sign = async {
+            let finding = self.check_expiry(&query, &self.keyring.verify_token(token)?).await?;
+            let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
+            Ok(finding.map(|()| receipt_key.sign(self.identity.deployment.get_id(), &Expiry(query))))
+        };
+        Ok(sign.await)
     }
 
-    async fn sign_expiry(&self, SignExpiry { query, token }: SignExpiry) -> Result<Finding, Failure> {
-        let OutcomeQuery { device_key, upload_id, base_version } = query;
-        self.keyring.verify_token(token)?.claims.authorize_key(&device_key)?;
+    /// Succeeds only if this operator's own ledger and lists show that the upload is in no round and can enter none.
+    async fn check_expiry(&self, query: &OutcomeQuery, token: &Token) -> Finding<()> {
+        let &OutcomeQuery { device_key, upload_id, base_version } = query;
+        token.claims.authorize_key(&device_key)?;
         let status = self.uplink.call_with_retry(GetUploadStatus { upload_id, base_version }, TIMING.query_timeout);
         let is_listed = match status.await.map_err(|error| Failure::from_outage("the ledger is unreachable", error))? {
             UploadStatus::Listed => true,
@@ -49,7 +56,6 @@ impl Ingest {
         if is_listed {
             return Ok(Err(Failure::new(ErrorCode::NotFound, format!("upload {upload_id} is in a round"))));
         }
-        let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
-        Ok(Ok(receipt_key.sign(self.identity.deployment.get_id(), &Expiry(query))))
+        Ok(Ok(()))
     }
 }
