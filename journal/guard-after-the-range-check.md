@@ -25,6 +25,8 @@ almost never 100 times the norm.
 The margin has a price. With only a quarter of MovieLens 100K checked, 120 times the limits in 50 unchecked rows raised RMSE by 11 to 12%, whereas garbage in the same rows was reversed and cost nothing. On the rarest rows of goodbooks-10k it was 0.36%. Small catalogs are therefore checked
 whole, and the public set of a large one has at least 16,384 rows or a quarter. A margin of 32 would gain only a factor of 2, because a forger can also claim 44 contributions.
 
+A review by a language model found that two checked rows with 2^31 in one lane cancel in the check once in 4,096 attempts, and that the guard then kept them silently. It now reports such a row with the command that restores it.
+
 Whether a round holds unchecked uploads of 0.4.0 comes from the ledger. Inferring it from the state's format missed round 0, whose state is empty in every release.
 
 ## What was deleted
@@ -50,3 +52,7 @@ The worst one lowers the count, which is the divisor. The check tests that lane 
 ## The simulator
 
 Simulated phones had a retry timeout of 30 days, so the SDK waited out the device limit instead of returning. Sixteen such phones held every slot of `operator-updates.toml`, and the run stalled. The timeout is now at most the limit's delay.
+
+A one-sided upload from before a restore was retried for 120 s, because the helper refuses what it can no longer check. A second `duet load` reused the subjects of the first, so its phones counted as reinstalled and sent nothing.
+
+In plaintext with churn, the device limit deferred 904 uploads of frequent users in 3 epochs of Amazon Digital Music, which has 5,541 users. It rejected none.

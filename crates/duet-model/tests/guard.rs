@@ -159,6 +159,8 @@ fn nothing_is_reversed_if_every_row_of_every_upload_is_checked() {
         for has_unchecked_uploads in [false, true] {
             let mut model = Model::with_options(&settings, GuardOptions { has_unchecked_uploads, ..options }, 0, 1);
             assert_eq!(model.list_failures(&[GARBAGE]), [has_unchecked_uploads], "{options:?}");
+            let expected = BTreeMap::from_iter((!has_unchecked_uploads).then(|| (0, vec![0])));
+            assert_eq!(model.findings.suspects, expected, "a row that keeps such a sum must be reported");
         }
     }
 }

@@ -63,8 +63,8 @@ pub struct Findings {
     /// Each row whose sum is beyond the limits, with the value that the next round must add to it. Those rows have
     /// pending marks, and no others do.
     pub reversals: Vec<(u32, Row)>,
-    /// The rows that had a surge which this round does not confirm, by the last version before that surge. They keep the
-    /// change, which may be honest.
+    /// The rows that keep a suspect change, by the last version before it: a surge that this round does not confirm, or a sum
+    /// beyond the limits in a checked row.
     pub suspects: BTreeMap<u64, Vec<u32>>,
     /// The marks of the new version.
     pub marks: BTreeMap<u32, Mark>,
@@ -120,12 +120,14 @@ impl RoundCheck<'_> {
     /// Tests the phones' `sum` for the row `index`, operators' noise included. `base` is the row that it is added to,
     /// which includes the round's operator updates. The indices must be ascending.
     pub fn inspect_row(&mut self, index: u32, base: &Row, sum: &Row) {
-        let has_failed = self.upload_count > 0
-            && !self.guard.limits.contains_sum(sum, self.upload_count)
-            && !self.is_checked_in_every_upload(index);
+        let exceeds_limits = self.upload_count > 0 && !self.guard.limits.contains_sum(sum, self.upload_count);
+        let has_failed = exceeds_limits && !self.is_checked_in_every_upload(index);
         if has_failed {
             self.findings.reversals.push((index, sum.map(i32::wrapping_neg)));
             self.state.reversal_marks.insert(index, Mark::from_failed_round(self.round));
+        } else if exceeds_limits {
+            // Many admitted uploads, values that cancel in the check by chance, or an operator's false total can cause this.
+            self.findings.suspects.entry(self.round).or_default().push(index);
         }
         if self.guard.has_activity {
             self.track_contributions(index, base, (!has_failed).then_some(sum));

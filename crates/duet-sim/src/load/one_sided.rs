@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use duet_config::Operator;
 use duet_ledger::{BlobId, EPOCH_DURATION};
 use duet_protocol::{Party, Request, Round};
-use duet_server::Segment;
 use duet_server::api::{RelaySegment, StoreBlob};
+use duet_server::{Failure, Segment};
 use duet_transport::{Client, Role, Side};
 use rand::seq::IndexedRandom;
 use tokio::sync::Mutex;
@@ -40,6 +40,8 @@ struct CachedStatus {
 
 struct Status {
     epoch: u64,
+    open_round: Round,
+    has_changes: bool,
     /// Starts with this shard's workers. A worker is removed when a call to it fails.
     worker_addresses: Vec<String>,
 }
@@ -71,6 +73,11 @@ impl OneSidedSender {
             let (epoch, address) = self.choose_worker(party).await?;
             let started_at = Instant::now();
             let result = self.send_segment(party, &address, (Segment::new(epoch, [request]), round), token).await;
+            let is_refused = |error: &anyhow::Error| error.is::<Failure>();
+            // The helper refuses an upload for ever once it can enter no round, because it cannot check its range.
+            if result.as_ref().is_err_and(is_refused) && self.may_be_expired(party, request).await {
+                return Ok(started_at);
+            }
             if result.is_err() {
                 self.remove_worker(party, &address).await;
             }
@@ -125,7 +132,21 @@ impl OneSidedSender {
         let mut worker_addresses: Vec<_> = workers.map(|worker| worker.info.address).collect();
         let first_index = worker_addresses.len() * self.shard.index as usize / self.shard.count as usize;
         worker_addresses.rotate_left(first_index);
-        Ok(Status { epoch: status.epoch, worker_addresses })
+        Ok(Status {
+            epoch: status.epoch,
+            open_round: status.open_round,
+            has_changes: status.changes.agreed_count > 0,
+            worker_addresses,
+        })
+    }
+
+    /// Returns whether the base version of `request` is too old, or may precede a co-signed change.
+    async fn may_be_expired(&self, party: Party, request: &Request) -> bool {
+        let Some(CachedStatus { result: Ok(status), .. }) = &*self.statuses[party as usize].lock().await else {
+            return false;
+        };
+        let age = status.open_round.0.saturating_sub(request.get_header().version.0);
+        age >= if status.has_changes { 1 } else { self.operators.deployment.get_parameters().max_staleness.into() }
     }
 
     async fn remove_worker(&self, party: Party, address: &str) {

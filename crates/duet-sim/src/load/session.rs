@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use duet_client::{Outcome, Phone, PhoneOptions, RetryPolicy, TrainingInput, UpdateKeys};
-use duet_protocol::http::DEVICE_LIMIT_WINDOW;
+use duet_protocol::http::{DEVICE_LIMIT_WINDOW, ErrorCode};
 use duet_protocol::{Request, RequestKind, Round};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -148,7 +148,8 @@ impl Load {
         let connection = self.connection.with_own_sockets().with_interceptor(interceptor.clone());
         let mut phone = Phone::open(connection, idle.storage.clone(), options)?;
         phone.allow_any_update();
-        let subject = format!("phone-{}-{}", self.scenario.seed, idle.id.0);
+        // A subject of an earlier run would count as reinstalled, and withhold its rows.
+        let subject = format!("phone-{}-{}-{}", self.scenario.seed, self.target.first_round, idle.id.0);
         phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), TOKEN_LIFETIME));
         Ok(phone)
     }
@@ -198,6 +199,10 @@ async fn send_until_verdict(phone: &mut Phone, plan: SessionPlan) -> Result<Opti
     }
     match phone.flush_outbox().await {
         Ok(ack) => Ok(ack.map(|ack| ack.get_round())),
+        // Every session that replaces this one could be rejected too, so the load would never end.
+        Err(error) if plan.upload == Some(UploadKind::Valid) && error.get_code() == Some(ErrorCode::OutOfRange) => Err(error).context(
+            "the range check rejected a valid upload; the sources \"uniform\" and \"gaussian\" require rule=app_supplied",
+        ),
         Err(error) if error.get_outcome() == Outcome::Rejected || error.is_transient() => Ok(None),
         Err(error) => Err(error).context("an upload ended without a verdict"),
     }

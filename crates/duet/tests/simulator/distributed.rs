@@ -32,6 +32,9 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let mut parameters = Parameters::new(500, MIN_ROUND_SIZE, 20);
         parameters.options = duet_ledger::RetentionPolicy::from_counts(retained_models, 4096).into();
+        if tables.contains("source = 'uniform'") {
+            parameters.learning.rule = duet_model::Rule::AppSupplied;
+        }
         let options = LocalOptions::new(PROGRAM, directory.path().join("cluster"), parameters);
         let cluster = LocalCluster::create(options).unwrap();
         cluster.start_all().unwrap();
@@ -53,13 +56,18 @@ impl Fixture {
         self.run_load_with_options(first_round, shard_count, &[])
     }
 
+    fn build_load_command(&self) -> Command {
+        let mut command = self.build_command("load");
+        command.arg("--deployment").arg(self.cluster.get_deployment_path());
+        command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path(Party::Leader));
+        command.arg("--helper-token-issuer").arg(self.cluster.get_token_issuer_path(Party::Helper));
+        command
+    }
+
     fn run_load_with_options(&self, first_round: u64, shard_count: usize, options: &[&str]) -> Vec<String> {
         let records: Vec<_> = (0..shard_count).map(|index| format!("{first_round}-{index}.record")).collect();
         let start = |(index, record)| {
-            let mut command = self.build_command("load");
-            command.arg("--deployment").arg(self.cluster.get_deployment_path());
-            command.arg("--token-issuer").arg(self.cluster.get_token_issuer_path(Party::Leader));
-            command.arg("--helper-token-issuer").arg(self.cluster.get_token_issuer_path(Party::Helper));
+            let mut command = self.build_load_command();
             command.args([format!("--shard={index}/{shard_count}"), format!("--first-round={first_round}")]);
             command.args(options).arg("--output").arg(record).spawn().unwrap()
         };
@@ -117,6 +125,15 @@ async fn a_load_continues_exactly_when_its_pregenerated_keys_run_out() {
     let output = fixture.run_check(&fixture.run_load_with_options(0, 2, &["--pregenerate=12"]));
     assert!(output.status.success(), "{}", describe_output(&output));
     assert_eq!(fixture.list_report_values("rounds", "update_count")[..2], [20, 20]);
+}
+
+#[tokio::test]
+async fn a_load_whose_source_the_range_check_rejects_fails_with_that_cause() {
+    let fixture = Fixture::start("").await;
+    write_scenario(fixture.directory.path(), "[updates]\nsource = 'uniform'");
+    let output = fixture.build_load_command().args(["--shard=0/1", "--output=0.record"]).output().unwrap();
+    let text = describe_output(&output);
+    assert!(!output.status.success() && text.contains("require rule=app_supplied"), "{text}");
 }
 
 #[tokio::test]

@@ -254,7 +254,7 @@ impl Builder {
             self.metrics.guard_suspect_rows.inc_by(offsets.len() as u64);
             let rows = Vec::from_iter(offsets.iter().map(|offset| (first_row + offset).to_string())).join(",");
             tracing::warn!(
-                "rows keep a surge that the next round does not confirm; if it is forged, both operators run \
+                "rows keep an unconfirmed surge or an impossible sum; if it is forged, both operators run \
                  `duet model restore --exact --model-version {version} --rows {rows}`"
             );
         }
