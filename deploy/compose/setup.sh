@@ -20,6 +20,9 @@ catalog_rows = 10_000
 min_round_size = 1
 max_round_size = 1_000
 
+[parameters.learning]
+rule = "ranking"
+
 [policy]
 round_deadline_ms = 5_000
 TOML

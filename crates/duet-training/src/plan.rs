@@ -50,7 +50,7 @@ impl PlanOptions {
     /// Returns the defaults of `rule` for `dataset`.
     ///
     /// Phones of the ranking rule send their ratings in the first epoch, each building on the earlier rounds, so that epoch
-    /// needs many rounds.
+    /// needs many rounds. A file's ratings never change, so later epochs add only the rest of large libraries, and cover.
     pub fn from_rule(rule: Rule, dataset: &Dataset) -> Self {
         const MAX_ROUNDS_PER_EPOCH: u32 = 200;
         /// Smaller rounds add more to a cluster's running time than to the quality.
@@ -60,7 +60,7 @@ impl PlanOptions {
             return defaults;
         }
         let round_size = (dataset.ratings.len() as u32).div_ceil(MAX_ROUNDS_PER_EPOCH);
-        Self { max_round_size: round_size.clamp(MIN_ROUND_SIZE, defaults.max_round_size), ..defaults }
+        Self { max_round_size: round_size.clamp(MIN_ROUND_SIZE, defaults.max_round_size), epoch_count: 2, ..defaults }
     }
 }
 

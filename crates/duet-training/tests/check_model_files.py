@@ -19,7 +19,7 @@ def check_export(directory):
     """The exported floats follow from the rows by the documented formulas."""
     lines = (f"u{user},t{user * step % 30},{1 + (user + step) % 5}\n" for user in range(50) for step in range(10))
     (directory / "ratings.csv").write_text("".join(lines))
-    run_duet(directory, "train ratings.csv --plaintext --output-dir .")
+    run_duet(directory, "train ratings.csv --objective rating --plaintext --output-dir .")
     run_duet(directory, "model export embeddings.npy --rows model.npy")
 
     rows = numpy.load(directory / "model.npy")
@@ -31,6 +31,15 @@ def check_export(directory):
     numpy.testing.assert_allclose(tensors["biases"], rows[:, 64] / (64 * (counts + 5)), rtol=1e-6)
     numpy.testing.assert_allclose(tensors["embeddings"], rows[:, :64] / (64 * (counts[:, None] + 128)), rtol=1e-6)
     numpy.testing.assert_array_equal(numpy.load(directory / "embeddings.npy"), tensors["embeddings"], strict=True)
+
+    run_duet(directory, "train ratings.csv --objective ranking --plaintext --output-dir .")
+    tensors = safetensors.numpy.load_file(directory / "embeddings.safetensors")
+    rows = tensors["rows"].astype(float)
+    sums, counts, energies = rows[:, :64], rows[:, 65], numpy.square(rows[:, :64]).sum(1)
+    reliabilities = numpy.maximum(1 - 64 * (rows[:, 66] + 1) / energies, 0.05)
+    scales = (counts + 1) ** 0.25 * numpy.sqrt(reliabilities / energies)
+    numpy.testing.assert_allclose(tensors["embeddings"], sums * scales[:, None], rtol=1e-6)
+    numpy.testing.assert_allclose(tensors["biases"], rows[:, 64] / (8 * (counts + 10)), rtol=1e-6)
 
 
 def check_import(directory):

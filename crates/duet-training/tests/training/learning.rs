@@ -2,7 +2,8 @@ use std::ops::RangeInclusive;
 
 use duet_dpf::serve_row;
 use duet_model::{
-    BIAS_LANE, COUNT_LANE, Library, Listener, MAX_UNIT, NoiseSettings, Participation, Rating, Row, Settings, Track,
+    BIAS_LANE, COUNT_LANE, Library, Listener, MAX_UNIT, NoiseSettings, Participation, Rating, Row, Rule, Settings,
+    Track,
 };
 use duet_training::{
     CurvePoint, Dataset, GeneratorOptions, PlaintextBackend, Plan, PlanOptions, ReadOptions, TestRating,
@@ -228,8 +229,10 @@ fn generate_bias_ratings(user_count: u32, ratings_per_user: RangeInclusive<u32>,
 /// Returns the test RMSE after `plan`, divided by that of a baseline without embeddings. The baseline's bias of a track is
 /// the mean distance of all its ratings from their listeners' means.
 fn measure_rmse_ratio_to_biases(plan: &Plan) -> f64 {
-    let (settings, mut rows) =
-        (Settings { unit: MAX_UNIT, ..plan.settings.clone() }, vec![[0; _]; plan.get_row_count() as usize]);
+    let (settings, mut rows) = (
+        Settings { unit: MAX_UNIT, rule: Rule::BuiltIn, ..plan.settings.clone() },
+        vec![[0; _]; plan.get_row_count() as usize],
+    );
     for ratings in &plan.dataset.ratings {
         let mean = ratings.iter().map(|rating| rating.value).sum::<f32>() / ratings.len() as f32;
         for rating in ratings {
@@ -300,15 +303,10 @@ fn predictions_learn_what_a_low_rater_count_implies() {
     assert!(rmse < 0.95 * 0.78, "rmse={rmse}");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// In rounds of 5, the phones withhold two thirds of the ratings that the baseline uses.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "biases alone predict better")]
-    fn training_with_200_rounds_an_epoch_beats_biases_alone() {
-        let ratio = measure_rmse_ratio_to_biases(&create_plan(generate_large_libraries(), 5, 10));
-        assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
-    }
+/// The default rule. In rounds of 5, phones of the rating rule withhold two thirds of the ratings that the baseline uses.
+#[test]
+fn training_with_200_rounds_an_epoch_beats_biases_alone() {
+    let options = PlanOptions { rule: Rule::Ranking, max_round_size: 5, epoch_count: 10, ..PlanOptions::default() };
+    let ratio = measure_rmse_ratio_to_biases(&Plan::new(generate_large_libraries(), options).unwrap());
+    assert!(ratio < 1.0, "biases alone predict better: the ratio of test RMSE is {ratio}");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_model::Rating;
+use duet_model::{Rating, Rule};
 use duet_training::{Dataset, GeneratorOptions, Plan, PlanOptions, run_training};
 
 use crate::runtime;
@@ -11,11 +11,13 @@ use crate::training::{ClusterBackend, ProgressDisplay, print_plan};
 
 /// Enough listeners for the embeddings to learn, and few enough for a short run on two cores.
 const RATINGS: GeneratorOptions =
-    GeneratorOptions { seed: 1, user_count: 400, track_count: 300, ratings_per_user: 40..=100, zipf_exponent: 0.85 };
-const EPOCH_COUNT: u32 = 5;
-/// The listener whose tracks are shown, and the number of tracks in each list.
+    GeneratorOptions { seed: 1, user_count: 1_200, track_count: 300, ratings_per_user: 40..=100, zipf_exponent: 0.85 };
+/// Every phone uploads once, in one of 10 rounds.
+const ROUND_SIZE: u32 = RATINGS.user_count / 10;
+/// The listener whose tracks are shown, and the lengths of the two lists.
 const SHOWN_USER: usize = 0;
-const SHOWN_TRACK_COUNT: usize = 5;
+const FAVORITE_COUNT: usize = 5;
+const RECOMMENDATION_COUNT: usize = 10;
 
 /// Start a local cluster, train privately on generated ratings, and recommend tracks to one phone
 #[derive(clap::Args)]
@@ -23,31 +25,30 @@ const SHOWN_TRACK_COUNT: usize = 5;
 pub struct Arguments {}
 
 pub fn run(Arguments {}: Arguments) -> Result<()> {
-    let options = PlanOptions { epoch_count: EPOCH_COUNT, ..PlanOptions::default() };
+    let options =
+        PlanOptions { rule: Rule::Ranking, epoch_count: 1, max_round_size: ROUND_SIZE, ..PlanOptions::default() };
     let plan = Arc::new(Plan::new(Dataset::generate(&RATINGS), options)?);
     print_plan(&plan);
     let recommendations = runtime::block_on(async {
         let display = ProgressDisplay::new(&plan);
         let mut backend = ClusterBackend::start(plan.clone(), display.clone()).await?;
-        println!(
-            "In each round every phone fetches its rows and uploads an update. Neither operator sees which rows.\n"
-        );
+        println!("Each phone of a round fetches its rows and uploads an update. Neither operator sees which rows.\n");
         run_training(&plan, &mut backend, |progress| display.show_progress(progress)).await?;
-        backend.recommend_tracks(SHOWN_USER, SHOWN_TRACK_COUNT).await
+        backend.recommend_tracks(SHOWN_USER, RECOMMENDATION_COUNT).await
     })?;
 
     let mut favorites = plan.dataset.ratings[SHOWN_USER].clone();
     favorites.sort_by(|left, right| right.value.total_cmp(&left.value));
     println!("\n{} rated these tracks highest:", plan.dataset.user_ids[SHOWN_USER]);
-    print_tracks(&plan.dataset, &favorites, "stars");
-    println!("\nTheir phone fetched the catalog privately, and recommends:");
+    print_tracks(&plan.dataset, &favorites[..FAVORITE_COUNT], "stars");
+    println!("\nTheir phone fetched the whole catalog privately, and recommends:");
     print_tracks(&plan.dataset, &recommendations, "stars predicted");
     println!("\nThe cluster has stopped. To train on your own ratings, run `duet train RATINGS --test FILE`.");
     Ok(())
 }
 
 fn print_tracks(dataset: &Dataset, ratings: &[Rating], unit: &str) {
-    for rating in ratings.iter().take(SHOWN_TRACK_COUNT) {
+    for rating in ratings {
         println!("  {:<10} {:.1} {unit}", dataset.track_ids[rating.row as usize], rating.value);
     }
 }

@@ -7,7 +7,7 @@ use clap::value_parser;
 use duet_training::leakage::{
     LeakageReport, MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, MAX_RARE_TRACK_EXCESS, evaluate_leakage,
 };
-use duet_training::{Dataset, GeneratorOptions};
+use duet_training::{Dataset, GeneratorOptions, PlanOptions};
 
 use crate::training::{PlanArguments, ProgressDisplay, print_plan};
 
@@ -56,8 +56,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             zipf_exponent: 1.0,
         }),
     };
-    let round_size = arguments.round_size.unwrap_or(arguments.plan.get_rule().get_safe_round_size());
-    let plan = arguments.plan.create_plan(dataset, Some(round_size))?;
+    let max_round_size = arguments.round_size.unwrap_or(arguments.plan.get_rule().get_safe_round_size());
+    let plan = arguments.plan.create_plan(dataset, PlanOptions { max_round_size, ..PlanOptions::default() })?;
     let plan = if arguments.churn { plan.with_churn() } else { plan };
     if !arguments.json {
         print_plan(&plan);

@@ -11,6 +11,7 @@ use duet_model::{DEFAULT_MIN_ROUND_SIZE, Rule};
 use duet_protocol::{Parameters, Party};
 
 use crate::runtime;
+use crate::training::Objective;
 
 const DEFAULT_CATALOG_ROWS: u32 = 10_000;
 const DEFAULT_ROUND_DEADLINE: Duration = Duration::from_secs(5);
@@ -54,6 +55,9 @@ pub struct Arguments {
     /// The latest model versions that stay on disk, fixed at the first start [default: 2]
     #[arg(long, value_name = "COUNT")]
     retained_models: Option<u64>,
+    /// The rule that the phones run, fixed at the first start [default: ranking]
+    #[arg(long, value_name = "NAME", conflicts_with = "app_supplied_rule")]
+    objective: Option<Objective>,
     /// The app computes its own updates, so the plausibility guard is off. Fixed at the first start
     #[arg(long)]
     app_supplied_rule: bool,
@@ -68,7 +72,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     fn build_options(&self, directory: &Path) -> Result<LocalOptions> {
-        let parameters = Parameters::new(DEFAULT_CATALOG_ROWS, 1, MAX_ROUND_SIZE);
+        let mut parameters = Parameters::new(DEFAULT_CATALOG_ROWS, 1, MAX_ROUND_SIZE);
+        parameters.learning.rule = Rule::Ranking;
         let mut options = LocalOptions {
             round_size: DEFAULT_MIN_ROUND_SIZE.max(self.min_round_size.unwrap_or_default()),
             round_deadline: DEFAULT_ROUND_DEADLINE,
@@ -84,6 +89,7 @@ impl Arguments {
         set_if_given(&mut options.round_deadline, self.round_deadline_ms.map(Duration::from_millis));
         set_if_given(&mut options.workers_per_operator, self.workers);
         set_if_given(&mut options.coordinators_per_operator, self.coordinators);
+        set_if_given(&mut options.parameters.learning.rule, self.objective.map(Rule::from));
         set_if_given(&mut options.parameters.learning.rule, self.app_supplied_rule.then_some(Rule::AppSupplied));
         Ok(options)
     }

@@ -45,7 +45,7 @@ struct NewValues {
     /// The standard deviation of all ratings
     #[arg(long, value_name = "RATING")]
     rating_deviation: Option<f64>,
-    /// Which training rule the phones run: built_in, or app_supplied, which turns the plausibility guard off
+    /// Which training rule the phones run: ranking, rating (shown as built_in), or app_supplied, which turns the plausibility guard off
     #[arg(long, value_parser = parse_rule)]
     rule: Option<Rule>,
     /// Whether the range check covers all lanes of every row, and not only those of the popular rows and a secret sample

@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use duet_config::files::write_json;
 use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Rule, Settings};
 use duet_training::{
-    CurvePoint, InjectedUpdate, PlaintextBackend, Plan, RankingQuality, measure_ranking, measure_rmse, model_file,
-    render_learning_curve, run_training,
+    CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking, measure_rmse,
+    model_file, render_learning_curve, run_training,
 };
 use serde::Serialize;
 
@@ -36,7 +36,7 @@ const EPSILON_SCOPE: &str = "Epsilon covers model.npy and embeddings.safetensors
 #[command(after_help = "Examples:\n  duet train ratings.csv --test held-out.csv\n  \
     duet train plays.tsv --log-transform --plaintext --output-dir run")]
 pub struct Arguments {
-    /// User, track and rating columns, with or without a header, separated by comma, tab, semicolon, space or `::`
+    /// User, track and rating columns, or a log of user and track, separated by comma, tab, semicolon, space or `::`
     ratings: PathBuf,
     #[command(flatten)]
     plan: PlanArguments,
@@ -90,7 +90,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let started_at = Instant::now();
     let (dataset, summary) = arguments.plan.read_dataset(&arguments.ratings)?;
     print!("{summary}");
-    let mut plan = arguments.plan.create_plan(dataset, arguments.round_size)?;
+    let defaults = PlanOptions::from_rule(arguments.plan.get_rule(), &dataset);
+    let max_round_size = arguments.round_size.unwrap_or(defaults.max_round_size);
+    let mut plan = arguments.plan.create_plan(dataset, PlanOptions { max_round_size, ..defaults })?;
     if let Some(path) = &arguments.inject_update {
         let read_update = || InjectedUpdate::parse(&fs::read_to_string(path)?, &plan);
         plan.injected_update = Some(read_update().with_context(|| format!("cannot inject {}", path.display()))?);

@@ -41,15 +41,15 @@ pub struct PlanArguments {
     /// Held-out ratings, in any of the layouts of RATINGS
     #[arg(long, value_name = "FILE", requires = "ratings")]
     test: Option<PathBuf>,
-    /// The rule that the phones run [default: rating]
+    /// The rule that the phones run [default: ranking; with --noise-multiplier, rating]
     #[arg(long, value_name = "NAME")]
     objective: Option<Objective>,
     /// Start from these embeddings, as `duet model import` reads them. Their rows are in the order of tracks.json
     #[arg(long, value_name = "FILE")]
     init: Option<PathBuf>,
-    /// The number of times that each phone uploads
-    #[arg(long, value_name = "N", default_value_t = PlanOptions::default().epoch_count, value_parser = value_parser!(u32).range(1..=10_000))]
-    epochs: u32,
+    /// The number of times that each phone uploads [default: 10; 2 in `duet train` with the ranking rule]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    epochs: Option<u32>,
     #[command(flatten)]
     pub file: FileArguments,
     /// Seeds version 0, the schedule and the phones' noise. The operators' noise is always secret
@@ -60,12 +60,22 @@ pub struct PlanArguments {
     noise_multiplier: Option<f64>,
 }
 
+/// A built-in rule, by what it optimizes.
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Objective {
+pub enum Objective {
     /// Learn which tracks the same listeners choose. It recommends best, and also learns from likes and listening logs
     Ranking,
     /// Minimize the error of predicted ratings. Only this rule has the differential-privacy mode
     Rating,
+}
+
+impl From<Objective> for Rule {
+    fn from(objective: Objective) -> Self {
+        match objective {
+            Objective::Ranking => Self::Ranking,
+            Objective::Rating => Self::BuiltIn,
+        }
+    }
 }
 
 impl FileArguments {
@@ -93,10 +103,8 @@ impl PlanArguments {
 
     /// Returns the rule that `--objective` names.
     pub fn get_rule(&self) -> Rule {
-        match self.objective {
-            Some(Objective::Ranking) => Rule::Ranking,
-            Some(Objective::Rating) | None => Rule::BuiltIn,
-        }
+        let default = if self.noise_multiplier.is_some() { Objective::Rating } else { Objective::Ranking };
+        self.objective.unwrap_or(default).into()
     }
 
     /// Reads `path` and the test file.
@@ -104,14 +112,13 @@ impl PlanArguments {
         self.file.read_dataset(path, self.test.as_deref(), self.get_rule())
     }
 
-    /// Schedules `dataset` in rounds of at most `max_round_size`, or else of the rule's default size.
-    pub fn create_plan(&self, dataset: Dataset, max_round_size: Option<u32>) -> Result<Plan> {
+    /// Schedules `dataset`. `defaults` supply the round size, and the number of epochs unless `--epochs` is given.
+    pub fn create_plan(&self, dataset: Dataset, defaults: PlanOptions) -> Result<Plan> {
+        let epoch_count = self.epochs.unwrap_or(defaults.epoch_count);
         let noise = self
             .noise_multiplier
-            .map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: self.epochs });
-        let defaults = PlanOptions::from_rule(self.get_rule(), &dataset);
-        let max_round_size = max_round_size.unwrap_or(defaults.max_round_size);
-        let options = PlanOptions { seed: self.seed, epoch_count: self.epochs, max_round_size, noise, ..defaults };
+            .map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: epoch_count });
+        let options = PlanOptions { seed: self.seed, epoch_count, noise, rule: self.get_rule(), ..defaults };
         let mut plan = Plan::new(dataset, options)?;
         if let Some(path) = &self.init {
             plan.initial_rows = Some(import_embeddings(path, &plan.settings, plan.seed, plan.get_row_count())?);

@@ -5,7 +5,7 @@ mod cluster;
 mod display;
 mod output;
 
-pub use self::arguments::{FileArguments, PlanArguments};
+pub use self::arguments::{FileArguments, Objective, PlanArguments};
 pub use self::cluster::ClusterBackend;
 pub use self::display::{ProgressDisplay, print_plan};
 pub use self::output::{REPORT_FILE_NAME, ROWS_FILE_NAME, TRACKS_FILE_NAME, TrainedSettings};

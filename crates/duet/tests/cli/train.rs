@@ -34,9 +34,10 @@ fn write_ratings(user_count: u32, track_count: u32, max_rating_count: u32) -> Te
     directory
 }
 
-/// Trains into the directory `name`, and returns the report.
+/// Trains into the directory `name`, under the rating rule unless `options` name another, and returns the report.
 async fn train_model(directory: &Path, name: &str, options: &str) -> Value {
-    run_duet(directory, &format!("train train.csv --test test.dat --output-dir {name} {options}")).await;
+    let objective = if options.contains("--objective") { "" } else { "--objective rating" };
+    run_duet(directory, &format!("train train.csv --test test.dat --output-dir {name} {objective} {options}")).await;
     read_json(&directory.join(name).join("report.json")).unwrap()
 }
 
@@ -179,7 +180,7 @@ async fn an_invalid_injected_update_is_reported_with_its_cause() {
         (json!({"round": 0, "rows": many_rows}), "there are 400 rows"),
     ] {
         fs::write(directory.path().join("update.json"), update.to_string()).unwrap();
-        assert_failure(directory.path(), "train train.csv --inject-update update.json", expected).await;
+        assert_failure(directory.path(), "train train.csv --epochs 10 --inject-update update.json", expected).await;
     }
 }
 
@@ -234,6 +235,7 @@ async fn one_rating_without_a_test_file_trains() {
     run_duet(directory.path(), "train one.csv --epochs 2").await;
     let report: Value = read_json(&directory.path().join("duet-output/report.json")).unwrap();
     assert_eq!((&report["test_rmse"], &report["round_count"]), (&Value::Null, &2.into()));
+    assert_eq!(report["settings"]["rule"], "ranking");
 }
 
 #[tokio::test]
@@ -241,13 +243,17 @@ async fn the_demo_lowers_the_error_and_recommends() {
     let output = run_duet(TempDir::new().unwrap().path(), "demo").await;
     let errors: Vec<f64> = output.lines().filter_map(|line| line.split_once("test RMSE ")?.1.parse().ok()).collect();
     assert!(errors.len() > 3 && errors.is_sorted_by(|earlier, later| earlier > later), "{output}");
-    assert_eq!(output.matches("stars predicted").count(), 5, "{output}");
+    assert_eq!(output.matches("stars predicted").count(), 10, "{output}");
 }
 
 #[tokio::test]
 async fn leakage_fails_for_small_rounds_only() {
     let directory = TempDir::new().unwrap();
-    let output = run_duet(directory.path(), "leakage --listeners 1000 --epochs 2 --json").await;
-    assert!(serde_json::from_str::<Value>(&output).unwrap()["lone_update_count"].as_u64() > Some(1_000));
-    assert_failure(directory.path(), "leakage --listeners 100 --epochs 1 --round-size 10", "the linking rate is").await;
+    for objective in ["rating", "ranking"] {
+        let command = format!("leakage --objective {objective}");
+        let output = run_duet(directory.path(), &format!("{command} --listeners 1000 --epochs 2 --json")).await;
+        assert!(serde_json::from_str::<Value>(&output).unwrap()["lone_update_count"].as_u64() > Some(1_000));
+        let arguments = format!("{command} --listeners 100 --epochs 1 --round-size 10");
+        assert_failure(directory.path(), &arguments, "the linking rate is").await;
+    }
 }
