@@ -88,7 +88,7 @@ fn training_and_the_gram_matrix_match_known_answers() {
     assert_eq!(encodings[1].len(), Gram::ENCODED_SIZE_BYTES);
     assert_eq!(
         encodings.map(|bytes| blake3::hash(&bytes).to_hex()[..16].to_owned()),
-        ["f51ef13a4c84a545", "2abd1667291a5062"]
+        ["dc43282e2b90bf16", "e91dbb681ce0ddb7"]
     );
 }
 
@@ -150,6 +150,10 @@ fn cover_continues_at_a_rate_that_fills_the_smallest_round() {
     let rows = create_rows(50_000);
     for (min_round_size, expected_rate) in [(1_000, 0.25), (4_000, 0.0625), (16_000, 0.0625), (50_000, 0.02)] {
         let mut phone = Phone { min_round_size, ..Phone::new(1, 0) };
+        assert!(
+            (0..16).all(|version| phone.run_session(version, &rows, None).len() == 1),
+            "the initial cover is missing"
+        );
         let count: usize = (0..SESSION_COUNT).map(|version| phone.run_session(version, &rows, None).len()).sum();
         let expected = expected_rate * SESSION_COUNT as f64;
         assert!((count as f64 - expected).abs() < 4.0 * expected.sqrt(), "{min_round_size}: {count}");

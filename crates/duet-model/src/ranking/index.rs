@@ -15,7 +15,7 @@ use crate::settings::Settings;
 /// Stronger than in training, because a small model's minor directions are mostly noise.
 const INDEX_RIDGE: Ridge = Ridge { numerator: 400.0, limit: 16.0 };
 /// The number of candidates that reach the second stage, unless more are requested.
-const RERANK_COUNT: usize = 200;
+const RERANK_COUNT: usize = 600;
 /// The lowest cosine between a track and the taste, so that a listener without ratings gets popular tracks.
 const MIN_TASTE_COSINE: f32 = 1e-3;
 /// The similarity of every track to a library, which is that of one track at a cosine of 0.4.

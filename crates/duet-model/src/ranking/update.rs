@@ -22,6 +22,8 @@ use crate::settings::Settings;
 const COVER_CANDIDATE_COUNTS: (usize, usize) = (4, 16);
 /// The most rated rows that a session of the ranking rule fetches.
 pub const MAX_RANKING_RATING_COUNT: usize = MAX_RATING_COUNT - COVER_CANDIDATE_COUNTS.0;
+/// A phone covers more often until it has this many cover rows.
+const INITIAL_COVER_ROW_COUNT: usize = 16;
 /// The contributions in a round, on average over an epoch, from which few of them are alone.
 const FREQUENT_RATE: f32 = 7.0;
 /// The weight, in ratings, of the guess that a listener's ratings have no offset.
@@ -85,7 +87,8 @@ impl TrainingRule for RankingRule {
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| rating.row).zip(histories));
         histories.retain(|(row, history)| participation.histories.get(row) != Some(history));
         if rows.len() < slot_count
-            && rng.random::<f32>() < policy.cover_probability
+            && rng.random::<f32>()
+                < compute_initial_cover(settings, participation, input.cover_rows).max(policy.cover_probability)
             && let Some((index, row)) = choose_cover_row(settings, participation, input.cover_rows, rng)
         {
             let residual = sample_cover_residual(rng);
@@ -155,6 +158,21 @@ fn compute_contributions(
         (input.ratings[index].row, encode_contribution(settings, &input.rated_rows[index], &signal, residual, rng))
     };
     targets.iter().map(create_contribution).collect()
+}
+
+/// Returns the probability of cover early in a phone's life. In a young deployment many devices have ratings left, and the
+/// lists show which. Without this cover, those would be several times likelier than others to have made a given change.
+///
+/// A row that could have a single rater always takes such cover. Others take it in proportion to their raters, who thus
+/// outnumber it.
+fn compute_initial_cover(settings: &Settings, participation: &Participation, candidates: &[(u32, Row)]) -> f32 {
+    let cover_row_count = participation.histories.values().filter(|history| history.role == Role::Cover).count();
+    let probabilities = candidates.iter().map(|(_, row)| match count_local_raters(get_usable_lanes(row)) {
+        ..=1 => 1.0,
+        rater_count => (rater_count as f32 / (FREQUENT_RATE * settings.rounds_per_epoch as f32)).min(1.0),
+    });
+    let mean = probabilities.sum::<f32>() / candidates.len().max(1) as f32;
+    if cover_row_count < INITIAL_COVER_ROW_COUNT { mean } else { 0.0 }
 }
 
 /// Chooses among `candidates` in proportion to their raters, as a listener would. A frequent row hides its
