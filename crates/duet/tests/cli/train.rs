@@ -249,9 +249,11 @@ async fn the_demo_lowers_the_error_and_recommends() {
 #[tokio::test]
 async fn leakage_fails_for_small_rounds_only() {
     let directory = TempDir::new().unwrap();
-    for objective in ["rating", "ranking"] {
+    for (objective, track_count) in [("rating", 10_000), ("ranking", 50_000)] {
         let command = format!("leakage --objective {objective}");
-        let output = run_duet(directory.path(), &format!("{command} --listeners 1000 --epochs 2 --json")).await;
+        let output =
+            run_duet(directory.path(), &format!("{command} --listeners 1000 --tracks {track_count} --epochs 2 --json"))
+                .await;
         assert!(serde_json::from_str::<Value>(&output).unwrap()["lone_update_count"].as_u64() > Some(1_000));
         let arguments = format!("{command} --listeners 100 --epochs 1 --round-size 10");
         assert_failure(directory.path(), &arguments, "the linking rate is").await;
