@@ -12,8 +12,8 @@ use crate::training::{ClusterBackend, ProgressDisplay, print_plan};
 /// Enough listeners for the embeddings to learn, and few enough for a short run on two cores.
 const RATINGS: GeneratorOptions =
     GeneratorOptions { seed: 1, user_count: 1_200, track_count: 300, ratings_per_user: 40..=100, zipf_exponent: 0.85 };
-/// Every phone uploads once, in one of 10 rounds.
-const ROUND_SIZE: u32 = RATINGS.user_count / 10;
+/// Every phone uploads once, in one of 6 rounds.
+const ROUND_SIZE: u32 = RATINGS.user_count / 6;
 /// The listener whose tracks are shown, and the lengths of the two lists.
 const SHOWN_USER: usize = 0;
 const FAVORITE_COUNT: usize = 5;

@@ -92,9 +92,9 @@ async fn a_listening_log_trains_and_recommends_for_new_listeners() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();
     let create_plays = |user: u32| {
-        (0..12).map(move |play| format!("u{user},\"{}, take {}\"\n", user % 2, (user / 2 + play * play) % 17))
+        (0..12).map(move |play| format!("u{user},\"{}, take {}\"\n", user % 20, (user / 20 + play * play) % 17))
     };
-    let log = String::from_iter((0..400).flat_map(create_plays));
+    let log = String::from_iter((0..4_000).flat_map(create_plays));
     fs::write(directory.join("log.csv"), format!("user,track\n{log}")).unwrap();
     run_duet(directory, "train log.csv --objective ranking --plaintext --log-transform").await;
     fs::write(directory.join("new.csv"), "user,track\nann,\"1, take 3\"\nann,\"1, take 4\"\nann,unknown\n").unwrap();
