@@ -131,6 +131,10 @@ async fn continue_from_archive(path: &Path) {
     let upload = read_stored_upload(&cluster);
     let phone_state = FileStorage::open(directory.join(PHONE_DIRECTORY)).unwrap().load().unwrap().unwrap();
     cluster.start_all().unwrap();
+    // Since 0.5.0, whose phone state has format 5, a coordinator notices that its unpacked directory is a copy.
+    if phone_state[0] >= 5 {
+        crate::old_ledgers::confirm_ledgers(&cluster).await;
+    }
     cluster.wait_until_ready().await.unwrap();
 
     let phones = Phones::open(directory);
