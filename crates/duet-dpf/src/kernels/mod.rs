@@ -1,6 +1,7 @@
 //! The hot loops, each written once over the [`Vector`] trait and compiled for every [`Backend`].
 //!
-//! Everything that a kernel calls on vectors is `#[inline(always)]` and outside closures, because a function that is
+//! Everything that a kernel calls on vectors is `#[inline(always)]` and outside closures other than those of
+//! [`Vector::run_step`], because a function that is
 //! not inlined into the back end's entry point is compiled without that back end's instructions.
 
 #![allow(unsafe_code)]
@@ -21,7 +22,7 @@ pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
 pub(crate) use update::{
-    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, StartComparisons, TILE_LEAVES,
+    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, TILE_LEAVES, add_key_buckets,
     count_bucket_blocks, create_leaf_entry,
 };
 use vector::Vector;

@@ -16,6 +16,10 @@ pub(crate) trait Vector: Pod {
     /// How the fetch kernel multiplies.
     type Matrices: BitMatrices<Self>;
 
+    /// Runs `step`, which must be `#[inline(always)]`, as a function of its own with the back end's instructions. The
+    /// time to compile a function grows faster than its size, so a large kernel consists of such steps.
+    fn run_step(step: impl FnOnce());
+
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
 
@@ -175,3 +179,14 @@ macro_rules! unroll {
     };
 }
 pub(crate) use unroll;
+
+/// Passes `$body` to [`Vector::run_step`].
+macro_rules! run_step {
+    ($vector:ty, $body:expr) => {
+        <$vector>::run_step(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(crate) use run_step;

@@ -27,7 +27,6 @@ pub(crate) struct BucketSums {
 
 impl BucketSums {
     /// Returns the projections of the activities, the biases, the counts and the embeddings, in that order.
-    #[inline(always)]
     pub(super) fn project(&self, weights: &ProjectionWeights) -> Vec<u32> {
         let mut projections = Vec::with_capacity(PROJECTION_COUNT);
         projections.extend(self.activities.as_flattened());
@@ -36,13 +35,7 @@ impl BucketSums {
         }
         for (buckets, weights) in self.embeddings.iter().zip(weights) {
             for bucket in buckets {
-                for weights in weights {
-                    let mut sum = 0_u32;
-                    for (lane, weight) in bucket.iter().zip(weights) {
-                        sum = sum.wrapping_add(lane.wrapping_mul(*weight));
-                    }
-                    projections.push(sum);
-                }
+                projections.extend(weights.iter().map(|weights| multiply_lanes(bucket, weights)));
             }
         }
         projections
@@ -53,6 +46,12 @@ impl BucketSums {
         let last_lanes = self.scalars.as_flattened().iter().map(|scalars| scalars[3]);
         last_lanes.chain(self.residuals.as_flattened().iter().copied()).collect()
     }
+}
+
+/// Returns the inner product. Inlined, its unrolled copies take the compiler minutes to vectorize.
+#[inline(never)]
+fn multiply_lanes(lanes: &[u32; EMBEDDING_LANE_COUNT], weights: &[u32; EMBEDDING_LANE_COUNT]) -> u32 {
+    lanes.iter().zip(weights).fold(0, |sum, (lane, weight)| sum.wrapping_add(lane.wrapping_mul(*weight)))
 }
 
 /// The signs and the buckets of one checked row.

@@ -63,7 +63,6 @@ enum Domain {
 
 impl Comparison {
     /// `sums` are the buckets of `key`, which only a challenge with limits has.
-    #[inline(always)]
     pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey, sums: Option<&BucketSums>) -> Self {
         let (mut upload_secret, mut zero_tag) = ([0; 32], 0_u32);
         derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.get_leaf_nonce()], &mut upload_secret);

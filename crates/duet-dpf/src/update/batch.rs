@@ -1,17 +1,19 @@
 //! One pass over the chunks of a layout for a batch of keys, on the current `rayon` thread pool.
 
+use bytemuck::Zeroable;
 use rayon::prelude::*;
 
 use super::UpdateKey;
 use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
-    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys, StartComparisons,
+    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys, add_key_buckets,
     count_bucket_blocks, create_leaf_entry,
 };
 use crate::memory_checksum::sum_words;
 use crate::pool::Pool;
 use crate::prg::Block;
+use crate::range::{BucketSums, Comparison};
 use crate::slots::Candidates;
 use crate::{Backend, Challenge, CheckState, Error, RangeChallenge, Sign};
 
@@ -84,21 +86,18 @@ impl Batch<'_> {
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
             });
         })?;
-        let mut partial_sums = partial_sums.into_values();
-        let mut leaf_sums = vec![[0; 2]; group_count * group_size];
-        let mut group_buckets = Vec::from_iter(self.groups.iter().map(|_| Vec::new()));
-        for part in &mut partial_sums {
-            let sums = leaf_sums.as_flattened_mut().iter_mut();
-            sums.zip(part.leaf_sums.as_flattened()).for_each(|(sum, addend)| *sum ^= addend);
-            let parts = part.buckets.chunks_mut(bucket_blocks);
-            group_buckets.iter_mut().zip(parts).for_each(|(buckets, part)| buckets.push(part));
-        }
-        let backend = self.backend;
-        let groups = (&self.groups, &challenges.ranges, group_buckets, leaf_sums.par_chunks(group_size));
-        let states = groups.into_par_iter().flat_map_iter(|(&keys, &challenge, buckets, leaf_sums)| {
-            let comparisons = backend.run_kernel(StartComparisons { challenge, keys, buckets });
-            (keys.iter().zip(leaf_sums).zip(comparisons))
-                .map(move |((key, sums), comparison)| challenges.sparsity.start_check(backend, key, *sums, comparison))
+        let (partial_sums, backend) = (partial_sums.into_values(), self.backend);
+        let start_check = |group: usize, index: usize, key: &UpdateKey| {
+            let (mut leaf_sums, mut sums, challenge) = ([0; 2], BucketSums::zeroed(), challenges.ranges[group]);
+            for part in &partial_sums {
+                leaf_sums = [0, 1].map(|half| leaf_sums[half] ^ part.leaf_sums[group * group_size + index][half]);
+                add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, &mut sums);
+            }
+            let comparison = Comparison::new(challenge, key, challenge.has_limits().then_some(&sums));
+            challenges.sparsity.start_check(backend, key, leaf_sums, comparison)
+        };
+        let states = self.groups.par_iter().enumerate().flat_map_iter(|(group, keys)| {
+            keys.iter().enumerate().map(move |(index, key)| start_check(group, index, key))
         });
         let states = states.collect();
         partial_sums.into_iter().for_each(|part| buffers.buckets.return_value(part.buckets));

@@ -16,6 +16,7 @@ impl Vector for Neon {
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
+        fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn splat(block: Block) -> Self { cast(block) }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }

@@ -15,6 +15,7 @@ impl Vector for Avx2 {
     type Matrices = NibbleTables;
 
     intrinsic_methods! {
+        fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn splat(block: Block) -> Self { Self(_mm256_broadcastsi128_si256(cast(block))) }
         fn store_block(self, index: usize, destination: &mut Block) {
             *cast_mut(destination) = cast::<_, [__m128i; 2]>(self)[index];

@@ -21,6 +21,7 @@ impl Vector for Avx512 {
     type Matrices = gfni::Gfni;
 
     intrinsic_methods! {
+        fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
         fn store_block(self, index: usize, destination: &mut Block) {
             *cast_mut(destination) = cast::<_, [__m128i; 4]>(self)[index];

@@ -125,6 +125,12 @@ macro_rules! define_backend {
             kernel.run::<$name>()
         }
 
+        #[inline(never)]
+        $(#[target_feature(enable = $feature)])*
+        fn run_with_features(step: impl FnOnce()) {
+            step();
+        }
+
         #[inline]
         $(#[target_feature(enable = $feature)])*
         fn pin_register(mut value: $register) -> $register {

@@ -26,8 +26,14 @@ impl Portable {
     }
 }
 
+// The long operations are not inlined, because the kernels repeat each of them hundreds of times.
 impl Vector for Portable {
     type Matrices = NibbleTables;
+
+    #[inline(never)]
+    fn run_step(step: impl FnOnce()) {
+        step();
+    }
 
     fn splat(block: Block) -> Self {
         cast(block)
@@ -66,16 +72,19 @@ impl Vector for Portable {
         self.xor(first_key)
     }
 
+    #[inline(never)]
     fn apply_aes_round(self, _: Self, key: Self) -> Self {
         let mut state = cast::<_, [u8; 16]>(self).into();
         aes::hazmat::cipher_round(&mut state, &cast::<_, [u8; 16]>(key).into());
         cast::<[u8; 16], _>(state.into())
     }
 
+    #[inline(never)]
     fn apply_last_aes_round(self, _: Self, key: Self) -> Self {
         Self::splat(substitute_and_shift(cast(self))).xor(key)
     }
 
+    #[inline(never)]
     fn multiply_halves(self, other: Self) -> [Self; 2] {
         [0, 1].map(|half| cast(field::multiply_carryless(self.to_halves()[half], other.to_halves()[half])))
     }
@@ -84,6 +93,7 @@ impl Vector for Portable {
         field::multiply_carryless(a, b)
     }
 
+    #[inline(never)]
     fn look_up_bytes(self, indices: Self) -> Self {
         let table: [u8; 16] = cast(self);
         cast(cast::<_, [u8; 16]>(indices).map(|index| table.get(usize::from(index)).copied().unwrap_or(0)))
@@ -104,6 +114,7 @@ impl Vector for Portable {
         cast(((a & !top_bits) + (b & !top_bits)) ^ (a ^ b) & top_bits)
     }
 
+    #[inline(never)]
     fn interleave_integers<const BYTES: usize>(self, other: Self) -> [Self; 2] {
         let sources: [[u8; 16]; 2] = cast([self, other]);
         let get_byte = |index: usize| sources[index / BYTES % 2][index / (2 * BYTES) * BYTES + index % BYTES];

@@ -1,20 +1,22 @@
 //! Sums the leaves of a group of keys into the buckets of the range check.
 
+use std::sync::LazyLock;
+
 use bytemuck::{Pod, Zeroable};
 
 use super::TILE_LEAVES;
 use super::leaves::expand_full_leaf;
+use crate::EMBEDDING_LANE_COUNT;
+use crate::kernels::MAX_SUBTREE_LEAVES;
 use crate::kernels::tree::{Entry, Source};
 use crate::kernels::vector::{MAX_WIDTH, Vector, unroll};
-use crate::kernels::{Kernel, MAX_SUBTREE_LEAVES};
 use crate::prg::{BLOCK_BYTES, Block};
 use crate::range::{
-    ACTIVITY_BUCKETS, ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, BucketSums, Comparison, EMBEDDING_BUCKETS,
-    EMBEDDING_TABLES, RowSecret, SCALAR_BUCKETS, SCALAR_TABLES,
+    ACTIVITY_BUCKETS, ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, BucketSums, EMBEDDING_BUCKETS, EMBEDDING_TABLES, RowSecret,
+    SCALAR_BUCKETS, SCALAR_TABLES,
 };
 use crate::totals::CHECKSUM_WEIGHTS;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, SCALAR_OFFSETS};
-use crate::{EMBEDDING_LANE_COUNT, RangeChallenge, UpdateKey};
 
 /// Blocks with 4 lanes of an embedding each.
 const EMBEDDING_BLOCKS: usize = EMBEDDING_LANE_COUNT / 4;
@@ -31,6 +33,10 @@ static SIGN_MASKS: [Block; 16] = {
     }
     masks
 };
+
+/// The low 32 bits of the negated weights of the checksum.
+static RESIDUAL_WEIGHTS: LazyLock<[Block; EMBEDDING_BLOCKS + 1]> =
+    LazyLock::new(|| bytemuck::cast(CHECKSUM_WEIGHTS.map(|weight| (weight as u32).wrapping_neg())));
 
 /// What one challenge selects in one chunk.
 pub(crate) struct ChunkSecrets {
@@ -113,10 +119,7 @@ impl<V: Vector> GroupBuckets<V> {
     /// Expands the checked leaves in full, and adds them.
     #[inline(always)]
     pub(super) fn add_checked_leaves(&mut self, source: &Source<V>, secrets: &ChunkSecrets) {
-        let mut weights = [0; EMBEDDING_BLOCKS + 1];
-        for (weight, full_weight) in bytemuck::cast_slice_mut(&mut weights).iter_mut().zip(&*CHECKSUM_WEIGHTS) {
-            *weight = (*full_weight as u32).wrapping_neg();
-        }
+        let weights = &*RESIDUAL_WEIGHTS;
         for (entry, secret) in &secrets.checked_leaves {
             let ([first_part, second_part], [head, tail]) = expand_full_leaf(source, entry);
             let scalars = gather_scalars(head, tail);
@@ -142,57 +145,29 @@ impl<V: Vector> GroupBuckets<V> {
             }
         }
     }
+}
 
-    #[inline(always)]
-    fn extract_sums(&self, key: usize, sums: &mut BucketSums) {
-        for (sums, table) in sums.activities.iter_mut().zip(&self.activities) {
-            sums.fill(0);
-            for bucket in 0..EXTENDED_BUCKETS {
-                let sum = &mut sums[bucket % ACTIVITY_BUCKETS];
-                *sum = sum.wrapping_add(table[bucket * V::WIDTH + key]);
-            }
-        }
-        let blocks: &[[u32; 4]] = bytemuck::cast_slice(&self.embeddings);
-        let embeddings: &mut [[u32; 4]] = bytemuck::cast_slice_mut(&mut sums.embeddings);
-        for (lanes, vector) in embeddings.iter_mut().zip(blocks.chunks_exact(V::WIDTH)) {
-            *lanes = vector[key];
-        }
-        let blocks: &[[u32; 4]] = bytemuck::cast_slice(&self.scalars);
-        let buckets = sums.scalars.as_flattened_mut().iter_mut().zip(sums.residuals.as_flattened_mut());
-        for ((scalars, residual), vectors) in buckets.zip(blocks.chunks_exact(2 * V::WIDTH)) {
-            *scalars = vectors[key];
-            *residual = vectors[V::WIDTH + key].into_iter().fold(0, u32::wrapping_add);
-        }
+/// Adds the buckets of key `key` to `sums`. `group` holds the [`GroupBuckets`] of `key_count` keys.
+///
+/// This is no kernel, because the compiler takes minutes to vectorize its strided loads for the wide back ends.
+pub(crate) fn add_key_buckets(group: &[Block], key_count: usize, key: usize, sums: &mut BucketSums) {
+    let add_lanes = |sums: &mut [u32], lanes: &[u32]| {
+        sums.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
+    };
+    let (activities, vectors) = group.split_at(ACTIVITY_TABLES * EXTENDED_BUCKETS);
+    for (sums, table) in sums.activities.iter_mut().zip(activities.chunks(EXTENDED_BUCKETS)) {
+        let lanes = bytemuck::cast_slice(table).chunks(key_count).take(EXTENDED_BUCKETS);
+        lanes
+            .enumerate()
+            .for_each(|(bucket, lanes)| add_lanes(&mut sums[bucket % ACTIVITY_BUCKETS..][..1], &lanes[key..]));
     }
-}
-
-/// Starts the comparisons of the keys of one group.
-pub(crate) struct StartComparisons<'a> {
-    pub(crate) challenge: &'a RangeChallenge,
-    pub(crate) keys: &'a [&'a UpdateKey],
-    /// The group's buckets at each thread of the pass, of which there is at least one. They are added to the first.
-    pub(crate) buckets: Vec<&'a mut [Block]>,
-}
-
-impl Kernel for StartComparisons<'_> {
-    type Output = Vec<Comparison>;
-
-    #[inline(always)]
-    fn run<V: Vector>(mut self) -> Vec<Comparison> {
-        let (total, parts) = self.buckets.split_first_mut().expect("a pass has a thread");
-        let total: &mut [V] = bytemuck::cast_slice_mut(total);
-        for part in parts {
-            for (sum, addend) in total.iter_mut().zip(bytemuck::cast_slice::<_, V>(part)) {
-                *sum = sum.add_integers::<4>(*addend);
-            }
-        }
-        let buckets: &GroupBuckets<V> = &bytemuck::cast_slice(total)[0];
-        let (mut sums, mut comparisons) = (BucketSums::zeroed(), Vec::new());
-        for (index, key) in self.keys.iter().enumerate() {
-            buckets.extract_sums(index, &mut sums);
-            comparisons.push(Comparison::new(self.challenge, key, self.challenge.has_limits().then_some(&sums)));
-        }
-        comparisons
+    let mut blocks = bytemuck::cast_slice::<_, [u32; 4]>(vectors)[key..].iter().step_by(key_count);
+    let embeddings: &mut [[u32; 4]] = bytemuck::cast_slice_mut(&mut sums.embeddings);
+    embeddings.iter_mut().zip(&mut blocks).for_each(|(sums, lanes)| add_lanes(sums, lanes));
+    for (scalars, residual) in sums.scalars.as_flattened_mut().iter_mut().zip(sums.residuals.as_flattened_mut()) {
+        let [lanes, terms] = [(); 2].map(|()| blocks.next().expect("each bucket has two vectors"));
+        add_lanes(scalars, lanes);
+        *residual = terms.iter().fold(*residual, |sum, term| sum.wrapping_add(*term));
     }
 }
 

@@ -5,7 +5,7 @@ use super::{Chunk, TILE_LEAVES};
 use crate::Width;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::tree::{Entry, GROUP_VECTORS, Prefetcher, Source};
-use crate::kernels::vector::{Vector, unroll};
+use crate::kernels::vector::{Vector, run_step, unroll};
 use crate::prg::BLOCK_BYTES;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, TAIL_BLOCK};
 
@@ -23,24 +23,41 @@ pub(super) fn add_leaves<V: Vector>(
     mut prefetcher: Prefetcher<V>,
     activities: &mut Option<Activities>,
 ) {
-    let mut ends = [[V::zeroed(); TILE_LEAVES]; 2];
-    unroll!(index in [0, 1, 2] {
-        let width = Width::ALL[index];
-        let tile_bytes = TILE_LEAVES * width.get_total_bytes();
-        for entries in chunk.leaves[index].as_chunks().0 {
-            for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
-                V::prefetch(totals.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
-            }
-            let tile;
-            (tile, totals) = totals.split_at_mut(tile_bytes / size_of::<V>());
-            let (heads, embeddings) = tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-            add_embeddings(source, width, entries, embeddings, &mut ends, &mut prefetcher);
-            add_ends(width, &ends, source.get_version_2_mask(), heads);
-            if let Some(activities) = activities {
-                activities.store_tile(entries, &ends[0]);
-            }
+    for (width, entries) in Width::ALL.into_iter().zip(&chunk.leaves) {
+        let vector_count = entries.len() * width.get_total_bytes() / size_of::<V>();
+        let (tiles, prefetcher) =
+            (totals.split_off_mut(..vector_count).expect("totals fits the chunk"), &mut prefetcher);
+        match width {
+            Width::Bits8 => run_step!(V, add_tiles(source, Width::Bits8, entries, tiles, prefetcher, activities)),
+            Width::Bits16 => run_step!(V, add_tiles(source, Width::Bits16, entries, tiles, prefetcher, activities)),
+            Width::Bits32 => run_step!(V, add_tiles(source, Width::Bits32, entries, tiles, prefetcher, activities)),
         }
-    });
+    }
+}
+
+/// `width` is a constant at each call.
+#[inline(always)]
+fn add_tiles<V: Vector>(
+    source: &Source<V>,
+    width: Width,
+    entries: &[Entry],
+    totals: &mut [V],
+    prefetcher: &mut Prefetcher<V>,
+    activities: &mut Option<Activities>,
+) {
+    let (mut ends, tile_bytes) = ([[V::zeroed(); TILE_LEAVES]; 2], TILE_LEAVES * width.get_total_bytes());
+    for (entries, tile) in entries.as_chunks().0.iter().zip(totals.chunks_exact_mut(tile_bytes / size_of::<V>())) {
+        for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
+            V::prefetch(tile.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
+        }
+        let (heads, embeddings) =
+            tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
+        add_embeddings(source, width, entries, embeddings, &mut ends, prefetcher);
+        add_ends(width, &ends, source.get_version_2_mask(), heads);
+        if let Some(activities) = activities {
+            activities.store_tile(entries, &ends[0]);
+        }
+    }
 }
 
 /// Adds lanes 0 to 63. Stores each leaf's head block in `ends` and, at 32 bits, its tail block.

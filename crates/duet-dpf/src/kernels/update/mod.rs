@@ -5,9 +5,10 @@ mod leaves;
 mod totals;
 
 use self::buckets::{Activities, GroupBuckets};
-pub(crate) use self::buckets::{ChunkSecrets, StartComparisons, count_bucket_blocks};
+pub(crate) use self::buckets::{ChunkSecrets, add_key_buckets, count_bucket_blocks};
 pub(crate) use self::totals::{Location, ReadTotals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
+use super::vector::run_step;
 use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
@@ -86,13 +87,9 @@ impl Kernel for EvaluateChunk<'_> {
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
             let (mut range_check, mut leaf_activities) = (None, None);
             if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets, activities }) = &mut check {
-                expand_and_sum_leaves(
-                    &source,
-                    &subtree.levels[level],
-                    children,
-                    &weights[chunk.first_leaf / 2..],
-                    &mut leaf_sums[index * V::WIDTH..][..V::WIDTH],
-                );
+                let (entries, weights) = (&subtree.levels[level], &weights[chunk.first_leaf / 2..]);
+                let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
+                run_step!(V, expand_and_sum_leaves(&source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);
                 let block_count = count_bucket_blocks(V::WIDTH);
                 let buckets: &mut [GroupBuckets<V>] =
@@ -108,12 +105,12 @@ impl Kernel for EvaluateChunk<'_> {
                 leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher, &mut leaf_activities);
             } else if let Some(activities) = &mut leaf_activities {
                 for entries in &chunk.leaves {
-                    activities.expand_leaves(&source, entries);
+                    run_step!(V, activities.expand_leaves(&source, entries));
                 }
             }
             if let Some(((secrets, buckets), activities)) = range_check.zip(leaf_activities) {
-                buckets.add_activities(secrets, activities, chunk.leaf_count);
-                buckets.add_checked_leaves(&source, secrets);
+                run_step!(V, buckets.add_activities(secrets, activities, chunk.leaf_count));
+                run_step!(V, buckets.add_checked_leaves(&source, secrets));
             }
         }
         complement_if_subtracting(&mut totals);
