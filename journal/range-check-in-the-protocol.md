@@ -49,3 +49,11 @@ also ends when its devices average two listings, which one forger cannot cause, 
 
 A device at its limit is deferred whether its upload passes or not. Otherwise it could go on probing the secret sample. Its uploads are still evaluated, as those of a busy device are, so the time of the
 answer can show that a rejection was confirmed.
+
+## The default of `checks_every_row`
+
+The guess was that checking every row costs under 10% more up to 32,768 rows. On a local cluster it cost 11 to 17% more at 8,192 rows, 28 to 45% at 32,768, about twice as much at 131,072, and
+3.5 to 4 times as much at 2,000,000. Those are three alternating runs of the servers' CPU for a fetch and an upload, on a loaded Xeon, against a sampled check with no public rows yet. The default stays on up to 32,768
+rows, because there it adds only 4 ms to an upload, and it leaves a modified client no row in which to cause a reversal.
+
+The sampled check took 9 to 31% more than 0.4.0 at 2,000,000 rows in the same runs, against a target of 10%. The first pass alone accounts for about 10 of the 5 to 18 ms.
