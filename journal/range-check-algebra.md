@@ -41,7 +41,7 @@ Ratios are of the first pass with and without limits in one process: 16 keys, 51
 | Runs of 32 positions go to consecutive buckets, so that the kernel adds whole vectors | Activities fell to 2.4%. A run of 256 would be unsound: alternating signs cancel at every second offset. |
 | A sample of 1/64 | Checked rows fell to 14.5%, and the ratio to 1.23 to 1.29. Each 1/64 of the catalog costs about 7.5%. |
 | Prefetching a checked row's 52 lines of buckets | No gain: 1.26 against 1.23. The prefetches took as long as the misses. Removed. |
-| **A sample of 1/128** | See the specification. |
+| **A sample of 1/128** | 1.20 to 1.28, and 1.09 to 1.12 without public rows. That misses the budget. The public rows are the largest remaining part. |
 
 The sample gave way, and not the public set, because it protects least. Garbage fails on its activity lane, and a forger that keeps that lane honest chooses few rows: at best it expects to damage
 47 unchecked rows in an attempt, against 12 under a sample of 1/32.
@@ -49,6 +49,12 @@ The sample gave way, and not the public set, because it protects least. Garbage 
 Not built: reusing the 5 or 9 blocks that the totals have already expanded for a checked row. It would save about 3% of a pass, but the tiles of a layout serve a round and the checked rows only one base version.
 
 The buckets and the sample are derived for each chunk as it is expanded. A challenge therefore has no table of the catalog, and uploads of several base versions share a pass.
+
+## The time to compile
+
+With the checks inlined into the one function of the update kernel, a development build of the crate took 3 minutes on 4 busy cores. LLVM spent it in the SLP vectorizer and in register allocation.
+The first guess, the strided loops that extract a key's buckets, was wrong: moving them out of the kernel changed nothing. Running each loop as a function of its own (`Vector::run_step`), and not inlining the
+portable back end's long operations, brought it to 31 s. The pass stayed within the noise.
 
 ## Lane 67
 
