@@ -23,7 +23,9 @@ A limit near the honest one would let a value that the check admits cancel hones
 almost never 100 times the norm.
 
 The margin has a price. With only a quarter of MovieLens 100K checked, 120 times the limits in 50 unchecked rows raised RMSE by 11 to 12%, whereas garbage in the same rows was reversed and cost nothing. On the rarest rows of goodbooks-10k it was 0.36%. Small catalogs are therefore checked
-whole, and the public set of a large one has at least 16,384 rows or a quarter. A margin of 32 would gain only a factor of 2, because a forger can also claim 44 contributions.
+whole, and the public set of a large one has at least 16,384 rows or a quarter. The limit of 32,768 rows was a guess at where the whole check costs 10% more. It measured 11 to 17% at 8,192 rows and 44% at 32,768, so that point is near 4,096. The limit stays for the sake of the damage above, and `checks_every_row = false` saves the cost.
+
+A margin of 32 would gain only a factor of 2, because a forger can also claim 44 contributions.
 
 A review by a language model found that two checked rows with 2^31 in one lane cancel in the check once in 4,096 attempts, and that the guard then kept them silently. It now reports such a row with the command that restores it.
 

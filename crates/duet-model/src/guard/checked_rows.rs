@@ -15,7 +15,8 @@ use crate::MAX_RATING_COUNT;
 
 /// The number of versions in each check period after the first few.
 const PERIOD_LENGTH: u64 = 16;
-/// Up to this many rows, the check covers all by default, which costs little beside the fixed cost of an upload.
+/// Up to this many rows, the check covers all by default. That costs up to 44% more CPU time, but a few unchecked rows are a
+/// large part of so small a model (`journal/guard-after-the-range-check.md`).
 pub const MAX_FULLY_CHECKED_ROWS: u32 = 1 << 15;
 /// The selection's *budget* is one in this many rows of the catalog, and at least [`MIN_BUDGET_ROWS`] or, if that is less, one
 /// in [`SMALL_BUDGET_DIVISOR`].
