@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use duet_client::{Error, ErrorCode, FileStorage, MemoryStorage, Outcome, Storage};
 use duet_config::{DEFAULT_CREDENTIAL_DAYS, PARTIES};
 use duet_local::{LocalCluster, LocalOptions, NodeRole};
-use duet_protocol::{Domain, Parameters, Round, UploadId, hash_bytes, hash_value};
+use duet_protocol::{Domain, Parameters, Request, RequestKind, Round, UploadId, hash_bytes, hash_value};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -167,6 +167,9 @@ struct StoredUpload {
 fn read_stored_upload(cluster: &LocalCluster) -> StoredUpload {
     // The sizes are those of `docs/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
     let bytes = fs::read(&list_segments(cluster)[0]).unwrap().split_off(25);
+    if let Ok(request) = Request::decode(cluster.get_deployment(), RequestKind::Upload, bytes.clone().into()) {
+        return StoredUpload { id: request.get_upload_id(), bytes };
+    }
     let leader_share_bytes = if bytes[0] == 1 { 7336 } else { 7352 };
     let message_id =
         hash_value(Domain::Message, &hash_bytes(&bytes[..bytes.len() - (leader_share_bytes + 48) - (16 + 48) - 64]));
