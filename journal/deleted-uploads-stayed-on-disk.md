@@ -20,4 +20,4 @@ failed removal. Blobs whose deletion failed are examined every second.
 `a_file_that_was_read_while_its_volume_was_detached_stays_listed` in `duet-server`.
 
 **An outage.** No epoch ends in an outage, so nothing is deleted. A local timer could delete an upload that a block at the other operator has acked, so the promise now
-excludes outages. With one of 72 s, a segment stayed for 34 s outside it, against 27 s without one (`an_upload_that_reached_one_operator_is_deleted_within_30_seconds_outside_an_outage`).
+excludes outages. With one of 72 s, a segment stayed for 34 s outside it, against 27 s without one (`a_change_of_primary_delays_the_deletion_of_a_one_sided_upload_by_at_most_10_seconds`).
