@@ -41,7 +41,7 @@ pub struct Progress {
     pub backlog_upload_count: u64,
     /// The required blobs that lack copies.
     pub underreplicated_blob_count: u64,
-    /// Those of them that have no intact copy on any of this operator's running workers.
+    /// Those of them that have no intact copy on any of this operator's running workers, and are not merely new.
     pub unavailable_blob_count: u64,
     /// The stored shards of the next version.
     pub built_shard_count: u32,

@@ -315,7 +315,16 @@ impl Storage {
             }
         });
         self.catch_up = self.catch_up.and_then(|progress| progress.record_count(now, recent_deficit.unavailable_count));
-        self.recent_deficit = recent_deficit;
+        // The list of a sealed round is written from the ledger, and a new segment's reports can be on their way.
+        let new_count = (recent.iter().filter(|(blob, _)| self.get_holders(blob).is_empty()))
+            .filter(|(blob, repair)| match blob {
+                BlobId::List { .. } => repair.is_urgent,
+                BlobId::Segment(_) => repair.is_urgent && repair.due_time > now && !repair.was_attempted(),
+                _ => false,
+            })
+            .count();
+        self.recent_deficit =
+            CopyDeficit { unavailable_count: recent_deficit.unavailable_count - new_count, ..recent_deficit };
         // A first attempt is progress too, so the sweep does not leave a window before each of its blobs has had one.
         let remaining_step_count = older.len() + older.iter().filter(|(_, repair)| !repair.was_attempted()).count();
         self.sweep.record_visit(now, older_deficit, remaining_step_count);

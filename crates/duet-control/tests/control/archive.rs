@@ -5,7 +5,7 @@ use duet_ledger::{BlobId, BlockBody, Manifest, Policy, RetentionPolicy, Rules};
 use duet_protocol::Version;
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest};
-use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_restores};
+use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_restores};
 
 /// Returns a harness with the ledgers of `pair`, whose only worker has every required blob that is not `is_absent`.
 fn create_harness(pair: LedgerPair, is_absent: impl Fn(&BlobId) -> bool) -> Harness {
@@ -63,4 +63,21 @@ fn a_model_is_incomplete_without_a_shard_or_a_part_of_its_reversal() {
             |version: &u64| harness.scheduler.is_model_incomplete(harness.now, pair.get_chain(), Version(*version));
         assert_eq!((Vec::from_iter((0..5).filter(is_incomplete)), count_unavailable_blobs(&harness)), (vec![1], 1));
     }
+}
+
+#[test]
+fn a_new_segment_and_the_list_of_a_sealed_round_are_not_unavailable() {
+    let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
+    pair.publish_version();
+    let mut harness = create_harness(pair, |_| false);
+    harness.run_for(SETTLING_MS);
+    harness.pair.fill_round();
+    harness.run_for(STEP_MS);
+    assert_eq!(count_unavailable_blobs(&harness), 0);
+
+    harness.run_for(SETTLING_MS);
+    let blobs = harness.pair.get_chain().list_active_blobs();
+    let segment_count = blobs.filter(|blob| matches!(blob, BlobId::Segment(_))).count() as u64;
+    assert!(segment_count > 0);
+    assert_eq!(count_unavailable_blobs(&harness), segment_count, "no worker has reported the segments");
 }
