@@ -24,8 +24,10 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
     let peer_shortage = status.peer.as_ref().and_then(|peer| peer.worker_shortage);
     let lacks_workers = own_shortage == Some(WorkerShortage::TooFew);
     let link_fault = find_link_fault(status, hidden.primary_address);
-    let awaits_workers =
-        lacks_workers && !status.is_synchronized && status.peer.as_ref().is_some_and(|peer| peer.worker_count > 0);
+    // Without own workers the ledgers do not synchronize, and the other operator's workers have none to connect to.
+    let awaits_workers = lacks_workers
+        && (!status.is_synchronized || status.workers.is_empty())
+        && status.peer.as_ref().is_some_and(|peer| peer.worker_count > 0);
     let unresolved_block = status.changes.unresolved_block.as_ref().map(|block| block.describe_remedies());
     let phone_fault = hidden.phone_fault.map(|fault| fault.to_string());
     let causes = [

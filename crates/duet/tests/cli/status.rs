@@ -56,6 +56,26 @@ async fn uploads_are_reported_as_refused_until_both_operators_have_enough_worker
 }
 
 #[tokio::test]
+async fn an_operator_that_has_lost_every_worker_does_not_name_the_other_as_the_cause() {
+    let directory = TempDir::new().unwrap();
+    let cluster = create_cluster(&directory, |_| ());
+    cluster.start_all().unwrap();
+    wait_for_both_states(&directory, "Accepting uploads").await;
+    list_leader_nodes(&cluster, NodeRole::Worker).iter().for_each(|worker| cluster.kill(worker.id).unwrap());
+    let helper = cluster.get_admin(Party::Helper).unwrap();
+    let get_epoch_of_cut_off_workers = async || {
+        let status = helper.get_ledger_status().await.ok()?;
+        (status.workers.len() == 2 && status.workers.iter().all(|worker| worker.load.is_cut_off))
+            .then_some(status.epoch)
+    };
+    wait_until("the helper's workers are cut off", async || get_epoch_of_cut_off_workers().await.is_some()).await;
+    let end_epoch = get_epoch_of_cut_off_workers().await.map(|epoch| epoch + 2);
+    wait_until("the leader has learned that", async || get_epoch_of_cut_off_workers().await >= end_epoch).await;
+    let expected = "Refusing uploads: this operator has fewer workers than copy_count";
+    assert_eq!(get_state(&directory, Party::Leader).await, expected);
+}
+
+#[tokio::test]
 async fn uploads_are_reported_as_refused_while_the_initial_model_is_not_imported() {
     let directory = TempDir::new().unwrap();
     let cluster = create_cluster(&directory, |options| options.parameters.initial_model_hash = Some(Digest([1; 32])));
