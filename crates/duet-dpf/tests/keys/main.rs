@@ -3,6 +3,7 @@
 mod decoding;
 mod evaluation;
 mod fetch;
+mod known_issues;
 mod legacy;
 mod memory_errors;
 mod range;
