@@ -5,8 +5,9 @@ use std::path::Path;
 use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, Rating, Row, Rule, SAFE_RANKING_ROUND_SIZE, Settings};
 use duet_training::leakage::{MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, MAX_RARE_TRACK_EXCESS, evaluate_leakage};
 use duet_training::model_file::{export_embeddings, import_embeddings};
-use duet_training::{Dataset, PlaintextBackend, Plan, PlanOptions, TestRating, measure_ranking};
+use duet_training::{Dataset, PlaintextBackend, Plan, PlanOptions, Schedule, TestRating, measure_ranking};
 use rand::rngs::ChaCha12Rng;
+use rand::seq::index;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
@@ -148,4 +149,46 @@ fn the_ranking_rule_stays_within_the_leakage_limits_under_churn() {
     assert!(report.get_max_linking_rate() <= MAX_LINKING_RATE, "{report:#?}");
     assert!(report.get_max_naming_advantage() <= MAX_NAMING_ADVANTAGE, "{report:#?}");
     assert!(report.get_max_rare_track_excess() <= MAX_RARE_TRACK_EXCESS, "{report:#?}");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Every rating is sent in the first epoch, so the other 364 epochs add only cover.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "cover has lowered NDCG@10")]
+    fn cover_does_not_degrade_a_model_without_new_ratings() {
+        let options = PlanOptions { rule: Rule::Ranking, max_round_size: 200, epoch_count: 365, ..Default::default() };
+        let plan = Plan::new(generate_likes(2_000), options).unwrap();
+        let round_counts = [plan.schedule.rounds_per_epoch as usize, plan.schedule.rounds.len()];
+        let [first_ndcg, last_ndcg] = round_counts.map(|count| measure_ndcg(&plan, &train_rounds(&plan, count)));
+        assert!(first_ndcg > 0.4, "the first epoch reached an NDCG@10 of only {first_ndcg}");
+        assert!(last_ndcg > 0.95 * first_ndcg, "cover has lowered NDCG@10 from {first_ndcg} to {last_ndcg}");
+    }
+
+    /// The first devices send their ratings and their 16 initial cover rows in 17 rounds, and then only the lifelong cover.
+    /// Two devices join in each later round. Those send a row in every session, and the others in one of 16.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "naming exceeds MAX_NAMING_ADVANTAGE")]
+    fn naming_stays_within_its_limit_after_the_initial_cover() {
+        const EARLY_ROUND_COUNT: u32 = 17;
+        const ROUND_COUNT: u32 = EARLY_ROUND_COUNT + 60;
+        let (round_size, mut rng) = (SAFE_RANKING_ROUND_SIZE, ChaCha12Rng::seed_from_u64(1));
+        let count_devices = |round: u32| round_size + 2 * (round + 1).saturating_sub(EARLY_ROUND_COUNT);
+        let sample_devices = |round| {
+            let devices = index::sample(&mut rng, count_devices(round) as usize, round_size as usize);
+            devices.iter().map(|device| device as u32).collect()
+        };
+        let rounds = (0..ROUND_COUNT).map(sample_devices).collect();
+        let mut plan = create_default_plan(Rule::Ranking, generate_dataset(count_devices(ROUND_COUNT - 1), 500), 1);
+        plan.schedule = Schedule { round_size, rounds_per_epoch: 1, rounds };
+        plan.settings.rounds_per_epoch = 1;
+        plan.settings.validate(round_size, 0).unwrap();
+        let report = evaluate_leakage(&plan, |_| {});
+        assert!(report.singleton_update_count > 5_000, "{report:#?}");
+        let advantage = report.get_max_naming_advantage();
+        assert!(advantage <= MAX_NAMING_ADVANTAGE, "naming exceeds MAX_NAMING_ADVANTAGE: {advantage} times chance");
+    }
 }
