@@ -46,3 +46,31 @@ async fn a_new_version_ends_the_count_of_a_cancelled_fetch() {
     let result = open_phone_with_limit_of_3_fetches(&cluster, storage).run_session(&create_ratings(5)).await;
     assert!(result.is_ok(), "the count of an earlier round ends the call: {result:?}");
 }
+
+/// Sessions and recommendations have separate counts, each of which can reach 1.5 times `max_sent_bytes`.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "sessions and recommendations together exceed max_sent_bytes")]
+async fn the_sessions_and_recommendations_of_a_round_share_max_sent_bytes() {
+    // No request starts above 1.5 times the limit of 3 fetches.
+    const MAX_FETCH_COUNT: usize = 5;
+    let count_fetches = async |recommendation_count| {
+        let (cluster, ratings) = (MockCluster::start(1), create_ratings(5));
+        let mut phone = open_phone_with_limit_of_3_fetches(&cluster, MemoryStorage::default());
+        for _ in 0..recommendation_count {
+            phone.recommend(&ratings, &[], 0).await.unwrap();
+        }
+        cluster.lock().faults.extend([Fault::Error(ErrorCode::Unavailable); 30]);
+        for _ in 0..6 {
+            phone.run_session(&ratings).await.unwrap_err();
+        }
+        cluster.lock().requests.len()
+    };
+    let fetch_count = count_fetches(0).await;
+    assert!(fetch_count <= MAX_FETCH_COUNT, "the sessions alone send {fetch_count} fetches");
+    let fetch_count = count_fetches(4).await;
+    assert!(
+        fetch_count <= MAX_FETCH_COUNT,
+        "sessions and recommendations together exceed max_sent_bytes: {fetch_count} fetches, expected at most {MAX_FETCH_COUNT}"
+    );
+}

@@ -8,6 +8,7 @@ mod cosigning;
 mod decoding;
 mod fixture;
 mod fuzzer;
+mod known_issues;
 mod model_check;
 mod noise;
 mod proposer;
