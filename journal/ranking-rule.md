@@ -38,7 +38,7 @@ in a large catalog rejects nearly all. Choosing among several candidates keeps t
 
 The first version had only that lifelong cover, on the guess that it made the initial cover unnecessary. It did not. Under churn, the devices with few sessions
 are those with ratings left, and list intersection named a singleton update's sender 2.24 times as often as chance on the Million Song Dataset. With the prototype's
-16 initial rows as well, it is 1.38. An older deployment has only the lifelong cover, and bringing it below 2 would need much more of it, which was not tried.
+16 initial rows as well, it is 1.38. An older deployment is worse than either: see [ranking-cover.md](ranking-cover.md).
 
 The lifelong cover costs little at first: on the Million Song Dataset, the test figure was 0.1554 after one epoch and 0.1546 after ten. On Amazon Digital Music, whose
 listeners have 10 ratings, it fell from 0.1005 to 0.0955. A file's ratings never change, so `duet train` runs 2 epochs by default.
