@@ -78,4 +78,9 @@ The advantage follows the ratio between a new and an old device's probability of
 - **Cover in half of all sessions.** That is 8 times the lifelong noise, so the degradation must be fixed first.
 - **New devices that send as rarely as old ones, within a factor of 2.** With one probability for a session's slot, which a rating takes before cover does, the
   number of rows would not depend on the device at all. That adds no noise, and might make the initial cover unnecessary, which also slows the degradation. In return,
-  ratings after the first epoch would arrive 8 to 16 times more slowly. It was not tried, and is the first thing to measure.
+  ratings after the first epoch would arrive 8 to 16 times more slowly. The trial below shows both sides.
+
+In the trial, every session after the bootstrap had its slot with a probability of 1/16, and always filled it. On the table's three schedules, list intersection
+for 1 contributor fell to 1.0, 0.8 and 0.6. The worst of all methods was 2.4, 1.2 and 2.1. The two above the limit rest on about 4 and 6 right guesses, so larger runs
+must decide them. `the_ranking_rule_stays_within_the_leakage_limits_under_churn` passed, but `the_ranking_rule_learns_new_tracks_from_new_listeners` failed: in 8 epochs,
+NDCG@10 went from 0.331 to 0.332, where it requires 0.4. The trial was therefore not kept. A higher common probability with anchored cover is the next thing to measure.
