@@ -12,7 +12,9 @@
 //! use duet_dpf::{Accumulator, Backend, Catalog, Evaluator, Party, RowTotal, Sign, UpdateKey, Width};
 //!
 //! let catalog = Catalog::new(1000, [7; 32])?;
-//! let (shares, _) = duet_dpf::generate_update(&catalog, &[(42, [-5; 68])], &mut rand::rng())?;
+//! // The last lane is evaluated only at 32 bits, so a narrower pass needs it to be zero.
+//! let lanes = std::array::from_fn(|lane| if lane < 67 { -5 } else { 0 });
+//! let (shares, _) = duet_dpf::generate_update(&catalog, &[(42, lanes)], &mut rand::rng())?;
 //!
 //! let evaluator = Evaluator::new(catalog.clone(), Backend::detect());
 //! let layout = Arc::new(evaluator.create_layout(vec![Some(Width::Bits8); 1000]));
@@ -26,7 +28,7 @@
 //! let mut opened = totals.remove(0);
 //! duet_dpf::combine_totals(&[Some(Width::Bits8)], &mut opened, Sign::Minus, &totals[0])?;
 //! let total = RowTotal::decode(Width::Bits8, &opened);
-//! assert_eq!((total.lanes, total.compute_residual()), ([-5; 68], 0));
+//! assert_eq!((total.lanes, total.compute_residual()), (lanes, 0));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
