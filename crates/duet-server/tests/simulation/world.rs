@@ -109,7 +109,7 @@ impl World {
     pub fn stop_process(&mut self, id: NodeId, loses_power: bool) {
         if id.get_role() == Role::Coordinator {
             // Any later block was committed after everything that this member may have forgotten.
-            self.rejoining.insert(id, self.checkers.lock().chain.blocks.len() as u64 + 1);
+            self.rejoining.insert(id, self.checkers.lock().count_blocks() as u64 + 1);
         }
         let node = self.nodes.get_mut(&id).unwrap();
         if loses_power { DiskImages::cut_power(node) } else { node.process = None }
@@ -184,7 +184,7 @@ impl World {
             }
             activities.extend(trace::take_pass_kinds().into_iter().map(|kind| (node.id, kind)));
             if let Some(coordinator) = node.get_coordinator() {
-                coordinator.read_chain(|chain| self.checkers.lock().observe_chain(chain));
+                coordinator.read_chain(|chain| self.checkers.lock().observe_chain(node.id.get_party(), chain));
             }
         }
         trace::set_node(None);

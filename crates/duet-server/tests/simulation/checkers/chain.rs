@@ -8,7 +8,6 @@ use duet_ledger::{Batch, Chain};
 use duet_protocol::{BlockHeader, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes};
 
 use super::Upload;
-use crate::system::get_time;
 use crate::topology::Topology;
 
 pub struct ChainChecker {
@@ -28,6 +27,7 @@ impl ChainChecker {
     pub fn observe_chain(
         &mut self,
         chain: &Chain,
+        commit_time: Duration,
         uploads: &BTreeMap<UploadId, Upload>,
     ) -> Option<Vec<(Round, Arc<Batch>)>> {
         let head = chain.get_head()?;
@@ -40,7 +40,7 @@ impl ChainChecker {
         head.verify(&self.topology.deployment).expect("P4: both operators signed the block");
         let previous_hash = self.blocks.last().map(|(header, _)| header.compute_hash()).unwrap_or_default();
         assert_eq!(head.header.previous_hash, previous_hash, "P2: block {height} extends another chain");
-        self.blocks.push((head.header.clone(), get_time()));
+        self.blocks.push((head.header.clone(), commit_time));
 
         assert!(chain.get_batches().len() <= 2, "more than 2 rounds are unpublished");
         assert!(chain.get_open_round() >= self.open_round, "P2: a sealed round was opened again");

@@ -61,9 +61,13 @@ impl ChangeChecker {
         }
     }
 
+    pub fn has_new_agreement(&self, chain: &Chain) -> bool {
+        chain.get_change_count() != self.agreed_count as u64
+    }
+
     /// Returns the blobs of the change that the head of `chain` agrees on, if it does.
     pub fn observe_agreement(&mut self, chain: &Chain) -> Vec<BlobId> {
-        if chain.get_change_count() == self.agreed_count as u64 {
+        if !self.has_new_agreement(chain) {
             return Vec::new();
         }
         let planned = self.topology.changes.get(self.agreed_count);

@@ -14,6 +14,7 @@ mod totals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use duet_dpf::Row;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 pub use self::answers::Answer;
 pub use self::progress::Wait;
 use crate::endpoint::Message;
+use crate::system::get_time;
 use crate::topology::{NodeId, Topology};
 use crate::trace::{count_occurrence, print_line};
 
@@ -54,6 +56,15 @@ pub struct Checkers {
     pub progress: progress::ProgressChecker,
     pub storage: storage::StorageChecker,
     pub totals: totals::TotalChecker,
+    uncommitted_agreement: Option<UncommittedAgreement>,
+}
+
+/// A block that agrees on a change, and that only the helper has committed. The helper stores no approval, so after the
+/// loss of its ledger it signs that block's replacement. No other block may ever be replaced.
+struct UncommittedAgreement {
+    chain: Chain,
+    commit_time: Duration,
+    is_ledger_lost: bool,
 }
 
 impl Checkers {
@@ -69,13 +80,47 @@ impl Checkers {
             progress: progress::ProgressChecker::default(),
             storage: storage::StorageChecker::new(topology.clone()),
             totals: totals::TotalChecker::default(),
+            uncommitted_agreement: None,
         }
     }
 
     /// Call this after each step of each coordinator. A block takes several steps, so none is missed.
-    pub fn observe_chain(&mut self, chain: &Chain) {
+    pub fn observe_chain(&mut self, party: Party, chain: &Chain) {
+        let next_height = self.chain.blocks.len() as u64 + 1;
+        let is_helpers_next_block = party == Party::Helper && chain.get_height() == next_height;
+        if let Some(agreement) = self.uncommitted_agreement.take_if(|_| chain.get_height() >= next_height) {
+            if is_helpers_next_block && agreement.chain.get_head() == chain.get_head() {
+                self.uncommitted_agreement = Some(agreement);
+                return;
+            }
+            if is_helpers_next_block && agreement.is_ledger_lost {
+                count_occurrence("agreement that was lost with the helper's ledger");
+            } else {
+                self.observe_block(&agreement.chain, agreement.commit_time);
+            }
+        } else if is_helpers_next_block && self.changes.has_new_agreement(chain) {
+            let agreement =
+                UncommittedAgreement { chain: chain.clone(), commit_time: get_time(), is_ledger_lost: false };
+            self.uncommitted_agreement = Some(agreement);
+            return;
+        }
+        self.observe_block(chain, get_time());
+    }
+
+    pub fn observe_ledger_loss(&mut self, party: Party) {
+        if let Some(agreement) = &mut self.uncommitted_agreement {
+            agreement.is_ledger_lost |= party == Party::Helper;
+        }
+    }
+
+    /// Returns the number of blocks that either operator has committed.
+    pub fn count_blocks(&self) -> usize {
+        self.chain.blocks.len() + usize::from(self.uncommitted_agreement.is_some())
+    }
+
+    fn observe_block(&mut self, chain: &Chain, commit_time: Duration) {
         let open_round = self.chain.open_round;
-        let Some(batches) = self.chain.observe_chain(chain, &self.uploads) else { return };
+        let Some(batches) = self.chain.observe_chain(chain, commit_time, &self.uploads) else { return };
         for &(round, ref batch) in &batches {
             self.storage.observe_batch(round, BlobId::Segment(batch.segment));
             batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));

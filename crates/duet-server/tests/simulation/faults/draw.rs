@@ -232,7 +232,8 @@ impl World {
         if let Some((time, height)) = self.faults.rollbacks[other_party as usize] {
             (get_time() > time + MESSAGE_LIFETIME && self.get_ledger_height(other_party) > height).then_some(())?;
         }
-        self.faults.rollbacks[party as usize] = Some((get_time(), self.checkers.lock().chain.blocks.len()));
+        self.faults.rollbacks[party as usize] = Some((get_time(), self.checkers.lock().count_blocks()));
+        self.checkers.lock().observe_ledger_loss(party);
         let coordinators = self.topology.list_nodes(party, Role::Coordinator);
         let image_index = (kind == FaultKind::RollBackLedger).then(|| self.images.choose_group_image(party)).flatten();
         let effect = self.replace_disks(coordinators.clone(), image_index);

@@ -1,0 +1,20 @@
+# An agreement was lost with the helper's ledger
+
+Seed 1151 of 2,000 failed with "two co-signed blocks have height 15". The helper had committed a block that agreed on a change and sealed a round. The
+leader lost its quorum before it committed the signature, and the helper then lost every coordinator disk. It adopted the leader's state, no longer had the
+approval, and signed the block's replacement.
+
+In 0.4.0 the workers stored the approval, so the helper signed the same block again. That is also how a restore revived a withdrawn approval. A helper without
+its ledger cannot tell "I signed this" from "my administrator withdrew it".
+
+| Option | Why not |
+|---|---|
+| Sign again, on the strength of the endorsement in the block | The endorsement precedes any withdrawal, so this revives one. |
+| Record the block on the workers before signing it | A withdrawal between that record and the signature is revived in the same way. |
+| Wait for the administrator | No block is co-signed meanwhile, so all uploads stop. |
+
+The replacement is the safe outcome, and `docs/changes.md` has always stated it. The voided block has no ack, and the helper sums no round before the leader has
+committed its seal. So the checker was wrong: it took a block as final when the helper committed it.
+
+It now takes a block that agrees on a change as final when the leader commits it, or when any later block exists. Before that, another block of its height is accepted only
+from the helper, and only after the helper has lost its ledger. Every other block is final at the helper's commit, as before.
