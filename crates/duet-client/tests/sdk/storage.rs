@@ -1,7 +1,7 @@
 //! The state file.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::sync::mpsc;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -69,40 +69,37 @@ async fn the_size_of_the_state_does_not_depend_on_the_number_of_ratings() {
     assert!(matches!(sizes[..], [(_, 65_536)]), "{sizes:?}");
 }
 
-/// Stands for a slow phone. It takes 200 microseconds for each byte beyond `free_size_bytes`.
-struct SlowStorage {
+/// Records the size of each read and write, which decides the time that a slow phone takes for it.
+struct MeasuredStorage {
     inner: MemoryStorage,
-    free_size_bytes: usize,
+    sizes: mpsc::Sender<usize>,
 }
 
-impl Storage for SlowStorage {
+impl Storage for MeasuredStorage {
     fn load(&mut self) -> io::Result<Option<Bytes>> {
-        self.inner.load()
+        self.inner.load().inspect(|state| self.sizes.send(state.as_ref().map_or(0, Bytes::len)).unwrap())
     }
 
     fn store(&mut self, bytes: Bytes) -> io::Result<()> {
-        std::thread::sleep(Duration::from_micros(200) * bytes.len().saturating_sub(self.free_size_bytes) as u32);
+        self.sizes.send(bytes.len()).unwrap();
         self.inner.store(bytes)
     }
 }
 
 #[tokio::test]
 async fn a_phone_that_outlasts_upload_delay_does_not_show_its_number_of_ratings() {
-    let (cluster, delay) = (MockCluster::start(1), Duration::from_millis(300));
-    let (mut durations, mut free_size_bytes) = (Vec::new(), usize::MAX);
+    let (cluster, mut transfers) = (MockCluster::start(1), Vec::new());
     for rating_count in [0, 300] {
-        let mut storage = MemoryStorage::default();
-        let options = PhoneOptions { upload_delay: delay..=delay, ..create_phone_options() };
-        let mut phone =
-            open_phone_with(cluster.connect(), SlowStorage { inner: storage.clone(), free_size_bytes }, options);
+        let (sizes, receiver) = mpsc::channel();
+        let storage = MeasuredStorage { inner: MemoryStorage::default(), sizes };
+        let mut phone = open_phone_with(cluster.connect(), storage, create_phone_options());
         let mut rng = rand::SeedableRng::seed_from_u64(1);
         let input = phone.fetch_training_input(&create_ratings(rating_count), &mut rng).await.unwrap();
-        let start_time = Instant::now();
+        receiver.try_iter().for_each(drop);
         phone.prepare_upload(input, rng).await.unwrap();
-        free_size_bytes = storage.load().unwrap().unwrap().len();
         phone.flush_outbox().await.unwrap();
-        durations.push(start_time.elapsed());
+        transfers.push(Vec::from_iter(receiver.try_iter()));
     }
-    let difference = durations[0].abs_diff(durations[1]);
-    assert!(difference < delay / 10, "the time of the upload shows the number of ratings: {durations:?}");
+    assert!(!transfers[0].is_empty());
+    assert_eq!(transfers[0], transfers[1], "the time of the upload shows the number of ratings");
 }
