@@ -33,3 +33,9 @@ Thin LTO stays, so the build time is not halved: 9% of the servers' CPU costs mo
 information, uses 4 codegen units and strips the program. `--profile profiling` builds the same code with symbols and line numbers.
 
 Not tried: finding which calls lose their inlining without LTO. Marking them could allow both.
+
+## A side effect
+
+The check for misaligned vector moves assumed that the stack pointer is always aligned. With 4 codegen units a few leaf functions keep it 8 bytes off, correctly, and
+the check reported 115 moves. It now reads the stack's depth from the unwind tables, so it also covers negative offsets and needs no symbols. It passes 133,884 moves,
+and finds a planted one.

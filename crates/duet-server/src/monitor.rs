@@ -188,6 +188,11 @@ impl WorkerMetrics {
             Histogram::new(bounds)
         };
         let create_size_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(1.0, 2.0, 9));
+        // A series that starts at its first failure would show no increase for it.
+        let failed_checks = Family::<Labels<1>, Counter>::default();
+        for check in ["sparsity", "range"] {
+            failed_checks.get_or_create(&[("check", check.to_owned())]).inc_by(0);
+        }
         Self {
             requests: monitor.register_metric(
                 "requests",
@@ -217,7 +222,7 @@ impl WorkerMetrics {
             failed_checks: monitor.register_metric(
                 "failed_checks",
                 "The uploads whose failure of the sparsity or the range check a second worker has confirmed",
-                Family::default(),
+                failed_checks,
             ),
             guard_failed_rows: monitor.register_metric(
                 "guard_failed_rows",
