@@ -18,3 +18,11 @@ committed its seal. So the checker was wrong: it took a block as final when the 
 
 It now takes a block that agrees on a change as final when the leader commits it, or when any later block exists. Before that, another block of its height is accepted only
 from the helper, and only after the helper has lost its ledger. Every other block is final at the helper's commit, as before.
+
+## Review
+
+A language model that had not written the change agreed that the checker was wrong, and found the first version too lenient. The replacement must now be empty, the signatures, the
+previous hash and the approvals are checked when the helper commits, and one loss of the ledger excuses one replacement. The round size and the copies of a block that is lost are still not checked.
+
+It also found two defects by reading, both open. The helper applies a lowered retention at its own commit, so it can delete versions on the strength of a block that is then replaced. It should
+wait until the leader's status shows the change. And the helper's status calls the change agreed at that point.

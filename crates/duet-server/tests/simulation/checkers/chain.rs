@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{Batch, Chain};
-use duet_protocol::{BlockHeader, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes};
+use duet_protocol::{BlockHeader, CosignedHeader, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes};
 
 use super::Upload;
 use crate::topology::Topology;
@@ -36,10 +36,7 @@ impl ChainChecker {
             assert_eq!(*header, head.header, "P2: two co-signed blocks have height {height}");
             return None;
         }
-        assert_eq!(height, self.blocks.len() + 1, "P2: a block was skipped");
-        head.verify(&self.topology.deployment).expect("P4: both operators signed the block");
-        let previous_hash = self.blocks.last().map(|(header, _)| header.compute_hash()).unwrap_or_default();
-        assert_eq!(head.header.previous_hash, previous_hash, "P2: block {height} extends another chain");
+        self.check_next_header(head);
         self.blocks.push((head.header.clone(), commit_time));
 
         assert!(chain.get_batches().len() <= 2, "more than 2 rounds are unpublished");
@@ -55,6 +52,15 @@ impl ChainChecker {
         }
         self.open_round = chain.get_open_round();
         Some(new_batches)
+    }
+
+    /// Checks that both operators have signed `head`, and that it extends the known blocks.
+    pub fn check_next_header(&self, head: &CosignedHeader) {
+        let height = head.header.height as usize;
+        assert_eq!(height, self.blocks.len() + 1, "P2: a block was skipped");
+        head.verify(&self.topology.deployment).expect("P4: both operators signed the block");
+        let previous_hash = self.blocks.last().map(|(header, _)| header.compute_hash()).unwrap_or_default();
+        assert_eq!(head.header.previous_hash, previous_hash, "P2: block {height} extends another chain");
     }
 
     /// Checks the signatures and the list of a new version, and returns its number and that list.

@@ -65,14 +65,19 @@ impl ChangeChecker {
         chain.get_change_count() != self.agreed_count as u64
     }
 
+    /// Checks that both administrators have approved the next change by now.
+    pub fn check_approvals(&self) {
+        let planned = self.topology.changes.get(self.agreed_count);
+        let is_approved = planned.is_some_and(|change| change.approval_times.iter().all(|time| *time <= get_time()));
+        assert!(is_approved, "change {} was agreed without both administrators", self.agreed_count);
+    }
+
     /// Returns the blobs of the change that the head of `chain` agrees on, if it does.
     pub fn observe_agreement(&mut self, chain: &Chain) -> Vec<BlobId> {
         if !self.has_new_agreement(chain) {
             return Vec::new();
         }
-        let planned = self.topology.changes.get(self.agreed_count);
-        let is_approved = planned.is_some_and(|change| change.approval_times.iter().all(|time| *time <= get_time()));
-        assert!(is_approved, "change {} was agreed without both administrators", self.agreed_count);
+        self.check_approvals();
         self.agreed_count += 1;
         chain.get_scheduled_change().expect("an agreed change awaits its round").approval.list_blobs()
     }

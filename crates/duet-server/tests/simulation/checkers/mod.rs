@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Chain};
-use duet_protocol::{DeviceId, Party, UploadId, Version};
+use duet_protocol::{DeviceId, Digest, Party, UploadId, Version};
 use duet_server::api::LedgerStatus;
 use duet_transport::RpcError;
 use parking_lot::Mutex;
@@ -90,15 +90,22 @@ impl Checkers {
         let is_helpers_next_block = party == Party::Helper && chain.get_height() == next_height;
         if let Some(agreement) = self.uncommitted_agreement.take_if(|_| chain.get_height() >= next_height) {
             if is_helpers_next_block && agreement.chain.get_head() == chain.get_head() {
-                self.uncommitted_agreement = Some(agreement);
+                self.uncommitted_agreement = Some(UncommittedAgreement { is_ledger_lost: false, ..agreement });
                 return;
             }
             if is_helpers_next_block && agreement.is_ledger_lost {
+                let is_empty = chain.get_head().is_some_and(|head| head.header.ack_root == Digest::default())
+                    && chain.get_open_round() == self.chain.open_round
+                    && chain.get_next_version() == self.models.get_next_version()
+                    && !self.changes.has_new_agreement(chain);
+                assert!(is_empty, "P2: block {next_height} was replaced by one that is not empty");
                 count_occurrence("agreement that was lost with the helper's ledger");
             } else {
                 self.observe_block(&agreement.chain, agreement.commit_time);
             }
         } else if is_helpers_next_block && self.changes.has_new_agreement(chain) {
+            self.chain.check_next_header(chain.get_head().expect("the chain has a block"));
+            self.changes.check_approvals();
             let agreement =
                 UncommittedAgreement { chain: chain.clone(), commit_time: get_time(), is_ledger_lost: false };
             self.uncommitted_agreement = Some(agreement);
