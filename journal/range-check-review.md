@@ -11,9 +11,9 @@ the attack of finding 1 as a test. All other attacks and their costs are derived
 | 2 | High | The helper alone could make a phone send the rows of a listed upload again. | Fixed |
 | 3 | Medium | Two large values that cancel stayed in checked rows without a report. | Now reported; the values stay until a restore |
 | 4 | Medium | The response time of a deferred device is an unlimited oracle on the secrets. | Open |
-| 5 | Low | Colliding upload IDs count as one failure. | Open |
+| 5 | Low | Colliding upload IDs count as one failure. | Fixed |
 | 6 | Low | After a memory error, a retry reuses the masks of the comparison. | Open |
-| 7 | Low | Two changes of the rule in one check period can give a lagging worker other checked rows. | Open |
+| 7 | Low | Two changes of the rule in one check period can give a lagging worker other checked rows. | Fixed |
 | 8 | Low | The bound of 2^-40 does not reach the largest rounds that a small `max_staleness` allows. | Documented |
 
 ## Privacy
@@ -32,7 +32,8 @@ Unlike a marked version, it leaves no co-signed evidence. A durable count of run
 A salt derived from the leader's quotients would close the second case. The first needs fresh transfers.
 
 **7.** A version under `app_supplied` has no guard state. If the rule changes to it and back within one period, a worker that still has the table from before both changes uses the old checked rows, and caches that challenge.
-Its checks of that base version fail as an outage, and at the helper it sends a second set of shifts. The fix is for `wait_for_checked_rows` to wait for `min_base_version` too.
+Its checks of that base version fail as an outage, and at the helper it sends a second set of shifts. `wait_for_checked_rows` now waits for `min_base_version` too.
+The mirror case, a table from after a change that the worker's status does not show yet, waits for that status and refuses the upload.
 
 ## Soundness
 
@@ -46,7 +47,7 @@ The stated rates of cancellation, 2^-16 and 2^-12, and the limits of 45, -23 and
 the pair of finding 3, or for rows outside the sample, and another can send the result. The fix is to ask the primary for the device's state before the check, and to answer a deferred device by the upload's ID.
 
 **5.** `DeviceCounts` recognizes the retry of a failed upload by an unkeyed 40-bit hash of an ID that the phone chooses. Four colliding IDs take about 2^32 hashes. One that collides with another device's count defers that device.
-The fix is an exact set of failed uploads, which has at most `max_device_failures` entries for a device.
+It now keeps the whole IDs of the failed uploads, at most `max_device_failures` for a device. The limiter had also cut IDs to 64 bits, which collide after 2^32 hashes.
 
 ## Completeness
 

@@ -94,7 +94,7 @@ impl DeviceLimiter {
         for submission in ledger.get_pending().iter().flat_map(|pending| &pending.0.body.submissions) {
             for index in 0..submission.leader_shares.len() {
                 if let Some((upload, CheckOutcome::OutOfRange)) = CheckOutcome::find(submission, index) {
-                    self.counts.record_failure(truncate_id(upload.device.0), truncate_id(upload.id.0));
+                    self.counts.record_failure(truncate_id(upload.device.0), u128::from_le_bytes(upload.id.0));
                 }
             }
         }
@@ -103,11 +103,11 @@ impl DeviceLimiter {
     /// Withholds the uploads in `body` whose devices have reached a limit. `body` is to be the next block of `chain`.
     pub fn limit_block(&mut self, chain: &Chain, body: &mut BlockBody) {
         let Some(limits) = chain.get_parameters().get_device_limits() else { return };
-        let mut pending_uploads = BTreeMap::<u64, BTreeSet<u64>>::new();
+        let mut pending_uploads = BTreeMap::<u64, BTreeSet<u128>>::new();
         for submission in &mut body.submissions {
             for index in 0..submission.leader_shares.len() {
                 let Some((upload, outcome)) = CheckOutcome::find(submission, index) else { continue };
-                let (device, id) = (truncate_id(upload.device.0), truncate_id(upload.id.0));
+                let (device, id) = (truncate_id(upload.device.0), u128::from_le_bytes(upload.id.0));
                 let pending_ids = pending_uploads.entry(device).or_default();
                 let outcome = match outcome {
                     CheckOutcome::Malformed => continue,

@@ -3,7 +3,7 @@
 //! The range check admits an upload that is worth several honest ones, and a forgery passes it with some probability. Without
 //! this limit a device could add the former in every round, and repeat the latter until it passes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,47 +32,44 @@ impl DeviceLimits {
 
 /// The listings and failures of each device in the current period, in 4 bytes for each listed device. It is cheap to clone.
 ///
-/// A device is any 64-bit number that identifies it. Counts are stored under a 40-bit hash, so among 40 million listed
-/// devices one in 27,000 shares its count with another.
+/// A device is any 64-bit number that identifies it. Listings are counted under a 40-bit hash, so among 40 million listed
+/// devices one in 27,000 shares its count with another. Failures are exact, because a phone chooses the IDs of its uploads.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct DeviceCounts {
     /// By the first 16 bits of the hash: the other 24 bits and the count, in ascending order.
     buckets: BTreeMap<u16, Arc<Vec<u32>>>,
     listing_count: u64,
     listed_device_count: u64,
-}
-
-#[derive(Clone, Copy, BorshSerialize)]
-enum Key {
-    Listings { device: u64 },
-    Failures { device: u64 },
-    FailedUpload { device: u64, upload: u64 },
+    /// The IDs of each device's failed uploads. A limited device adds none, and one without a limit at most [`MAX_COUNT`].
+    failed_uploads: Arc<BTreeMap<u64, BTreeSet<u128>>>,
 }
 
 impl DeviceCounts {
     /// Returns whether `device` must wait for the next period, if it has `pending_count` listings besides the recorded ones.
     pub fn is_limited(&self, limits: DeviceLimits, device: u64, pending_count: u32) -> bool {
         let has_reached = |limit: u8, count: u32| limit > 0 && count >= limit.into();
-        has_reached(limits.max_listings, self.get_count(Key::Listings { device }) + pending_count)
-            || has_reached(limits.max_failures, self.get_count(Key::Failures { device }))
+        let failure_count = self.failed_uploads.get(&device).map_or(0, BTreeSet::len);
+        has_reached(limits.max_listings, self.get_count(device) + pending_count)
+            || has_reached(limits.max_failures, failure_count as u32)
     }
 
     /// Records that an upload of `device` has entered a round.
     pub fn record_listing(&mut self, device: u64) {
         self.listing_count += 1;
-        self.listed_device_count += u64::from(self.increment_count(Key::Listings { device }) == 1);
+        self.listed_device_count += u64::from(self.increment_count(device) == 1);
     }
 
     /// Records that `upload` has failed the range check. Its retries do not count.
-    pub fn record_failure(&mut self, device: u64, upload: u64) {
-        if self.increment_count(Key::FailedUpload { device, upload }) == 1 {
-            self.increment_count(Key::Failures { device });
+    pub fn record_failure(&mut self, device: u64, upload: u128) {
+        let uploads = Arc::make_mut(&mut self.failed_uploads).entry(device).or_default();
+        if uploads.len() < MAX_COUNT as usize {
+            uploads.insert(upload);
         }
     }
 
     /// Returns whether [`Self::record_failure`] was called for `upload` in this period.
-    pub fn has_failed(&self, device: u64, upload: u64) -> bool {
-        self.get_count(Key::FailedUpload { device, upload }) > 0
+    pub fn has_failed(&self, device: u64, upload: u128) -> bool {
+        self.failed_uploads.get(&device).is_some_and(|uploads| uploads.contains(&upload))
     }
 
     /// Clears the counts if a period ends before `round`. Call it once for each round, before any of its uploads.
@@ -83,15 +80,15 @@ impl DeviceCounts {
         }
     }
 
-    fn get_count(&self, key: Key) -> u32 {
-        let (bucket_index, fingerprint) = key.compute_hash();
+    fn get_count(&self, device: u64) -> u32 {
+        let (bucket_index, fingerprint) = hash_device(device);
         let find_count = |bucket: &Arc<Vec<u32>>| Some(bucket[search_bucket(bucket, fingerprint).ok()?] & MAX_COUNT);
         self.buckets.get(&bucket_index).and_then(find_count).unwrap_or(0)
     }
 
     /// Returns the new count, which saturates.
-    fn increment_count(&mut self, key: Key) -> u32 {
-        let (bucket_index, fingerprint) = key.compute_hash();
+    fn increment_count(&mut self, device: u64) -> u32 {
+        let (bucket_index, fingerprint) = hash_device(device);
         let bucket = Arc::make_mut(self.buckets.entry(bucket_index).or_default());
         let index = search_bucket(bucket, fingerprint).unwrap_or_else(|index| {
             if bucket.len() == bucket.capacity() {
@@ -105,13 +102,10 @@ impl DeviceCounts {
     }
 }
 
-impl Key {
-    /// Returns the index of the key's bucket, and its fingerprint in that bucket.
-    fn compute_hash(self) -> (u16, u32) {
-        let hash = blake3::hash(&borsh::to_vec(&self).expect("a key has a Borsh encoding"));
-        let [first, second, third, fourth, fifth, ..] = *hash.as_bytes();
-        (u16::from_le_bytes([first, second]), u32::from_le_bytes([third, fourth, fifth, 0]))
-    }
+/// Returns the index of the device's bucket, and its fingerprint in that bucket.
+fn hash_device(device: u64) -> (u16, u32) {
+    let [first, second, third, fourth, fifth, ..] = *blake3::hash(&device.to_le_bytes()).as_bytes();
+    (u16::from_le_bytes([first, second]), u32::from_le_bytes([third, fourth, fifth, 0]))
 }
 
 fn search_bucket(bucket: &[u32], fingerprint: u32) -> Result<usize, usize> {
@@ -174,7 +168,22 @@ mod tests {
         let (mut counts, device_count) = (DeviceCounts::default(), 500_000);
         (0..device_count).for_each(|device| counts.record_listing(device));
         assert!(counts.listed_device_count >= device_count - 2);
-        assert!(borsh::object_length(&counts).unwrap() <= 4 * device_count as usize + (6 << 16) + 20);
+        assert!(borsh::object_length(&counts).unwrap() <= 4 * device_count as usize + (6 << 16) + 24);
+    }
+
+    #[test]
+    fn failed_uploads_change_no_listing_count() {
+        let mut counts = DeviceCounts::default();
+        (0..100).for_each(|upload| counts.record_failure(1, upload));
+        assert!(counts.buckets.is_empty());
+    }
+
+    #[test]
+    fn a_device_without_a_limit_has_a_bounded_set_of_failures() {
+        let mut counts = DeviceCounts::default();
+        (0..1000).for_each(|upload| counts.record_failure(1, upload));
+        assert_eq!(counts.failed_uploads[&1].len(), 255);
+        assert!(counts.is_limited(DeviceLimits { max_failures: u8::MAX, ..LIMITS }, 1, 0));
     }
 
     proptest! {

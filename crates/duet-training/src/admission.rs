@@ -75,7 +75,7 @@ impl Admission {
             self.device_counts.record_listing(device);
         } else {
             self.unlisted_counts.rejected_count += 1;
-            self.device_counts.record_failure(device, self.unlisted_counts.rejected_count);
+            self.device_counts.record_failure(device, self.unlisted_counts.rejected_count.into());
         }
         is_valid
     }

@@ -121,6 +121,17 @@ fn only_two_uploads_of_a_device_learn_that_they_are_out_of_range() {
 }
 
 #[test]
+fn failed_uploads_count_separately_if_their_ids_differ_only_in_the_last_byte() {
+    let mut leader = Leader::new(Rule::BuiltIn);
+    let upload = leader.create_upload();
+    for (last_byte, expected) in [(1, Verdict::Invalid), (2, Verdict::Invalid), (3, DEFERRED)] {
+        let mut upload = upload.clone();
+        upload.id.0[15] = last_byte;
+        assert_eq!(leader.submit_uploads(&[upload], CheckOutcome::OutOfRange), [expected]);
+    }
+}
+
+#[test]
 fn an_hour_without_a_listing_ends_the_deferrals() {
     let mut leader = Leader::new(Rule::BuiltIn);
     leader.list_in_rounds(4);

@@ -48,15 +48,10 @@ impl WidthLoader {
         self.loaded.borrow().as_ref().map(|widths| widths.version)
     }
 
-    /// Returns the public checked rows of `base_version`, once a version of its period or a later one is loaded. Returns
-    /// `None` if the loaded version no longer keeps them, because an upload with that base can enter no round.
+    /// Returns the public checked rows of `base_version`, or `None` if an upload with that base can enter no round.
     pub(crate) async fn wait_for_checked_rows(&self, base_version: Version) -> Option<Vec<u32>> {
-        let period = CheckPeriod::from_version(base_version.0);
-        let has_period = |widths: &VersionWidths| widths.version.0 >= period.get_first_version();
-        let widths = wait_for_value(&self.loaded, |loaded| loaded.clone().filter(has_period)).await;
         let max_staleness = self.identity.deployment.get_parameters().max_staleness;
-        let is_kept = base_version.0 >= widths.version.0.saturating_sub(max_staleness.into());
-        is_kept.then(|| widths.checked_rows.get(&period).cloned().unwrap_or_default())
+        wait_for_checked_rows(&self.view, &self.loaded, base_version, max_staleness.into()).await
     }
 
     /// Follows the published versions in every role, because a worker can be assigned batches after its role has changed.
@@ -105,5 +100,68 @@ impl WidthLoader {
             ensure!(actual == expected, "{neighbor:?} has sent the widths of {actual} rows, expected {expected}");
         }
         Ok(widths)
+    }
+}
+
+/// Waits for a loaded version that is in the period of `base_version` or a later one, with no change of the parameters
+/// between the two. A change of the rule can select the rows of a period again.
+async fn wait_for_checked_rows(
+    view: &View,
+    loaded: &watch::Sender<Option<VersionWidths>>,
+    base_version: Version,
+    max_staleness: u64,
+) -> Option<Vec<u32>> {
+    let wait_for_min_base_version =
+        async |version: Version| view.wait_for_status(|status| status.open_round.0 >= version.0).await.min_base_version;
+    let period = CheckPeriod::from_version(base_version.0);
+    let min_version = wait_for_min_base_version(base_version).await.max(Version(period.get_first_version()));
+    let widths = wait_for_value(loaded, |loaded| loaded.clone().filter(|widths| widths.version >= min_version)).await;
+    let is_admissible = base_version >= wait_for_min_base_version(widths.version).await
+        && base_version.0 >= widths.version.0.saturating_sub(max_staleness);
+    is_admissible.then(|| widths.checked_rows.get(&period).cloned().unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::Poll;
+
+    use borsh::BorshDeserialize;
+    use duet_control::RoundStatus;
+    use duet_control::aggregation::RowWidths;
+    use duet_protocol::Round;
+    use futures::poll;
+
+    use super::*;
+
+    fn set_status(view: &View, open_round: u64, min_base_version: u64) {
+        let (open_round, min_base_version) = (Round(open_round), Version(min_base_version));
+        let empty_status = RoundStatus::deserialize(&mut &[0; 1024][..]).unwrap();
+        view.status.send_replace(Some(Arc::new(RoundStatus { open_round, min_base_version, ..empty_status })));
+    }
+
+    fn create_widths(version: u64, checked_row: u32) -> Option<VersionWidths> {
+        let checked_rows = Arc::new([(CheckPeriod::from_version(version), vec![checked_row])].into());
+        Some(VersionWidths { version: Version(version), rounds: [(); 2].map(|()| RowWidths::new(&[])), checked_rows })
+    }
+
+    #[tokio::test]
+    async fn a_version_from_before_a_change_does_not_give_the_checked_rows() {
+        let (view, loaded) = (View::default(), watch::Sender::new(create_widths(17, 1)));
+        set_status(&view, 21, 20);
+        let mut rows = pin!(wait_for_checked_rows(&view, &loaded, Version(21), 16));
+        assert_eq!(poll!(&mut rows), Poll::Pending);
+        loaded.send_replace(create_widths(20, 2));
+        assert_eq!(rows.await, Some(vec![2]));
+    }
+
+    #[tokio::test]
+    async fn a_version_from_after_a_change_does_not_give_the_checked_rows() {
+        let (view, loaded) = (View::default(), watch::Sender::new(create_widths(20, 2)));
+        set_status(&view, 17, 0);
+        let mut rows = pin!(wait_for_checked_rows(&view, &loaded, Version(17), 16));
+        assert_eq!(poll!(&mut rows), Poll::Pending);
+        set_status(&view, 20, 20);
+        assert_eq!(rows.await, None);
     }
 }
