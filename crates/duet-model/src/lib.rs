@@ -47,7 +47,7 @@ pub use mark::{ConfirmedRate, Mark};
 pub use noise::NoiseSampler;
 pub use participation::*;
 pub use predictor::{Predictor, Recommendation};
-pub use ranking::{MAX_RANKING_RATING_COUNT, MAX_RANKING_SIGNAL_SHARE};
+pub use ranking::*;
 pub use ranking_row::RankedTrack;
 pub use rescaling::Rescaling;
 pub use row::{

@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, TILE_ROWS};
+use duet_model::IndexShape;
 use serde::{Deserialize, Serialize};
 
 use crate::record::VerifiedHeaders;
-use crate::{Digest, Domain, Error, IssuerKey, ParameterOptions, Party, PublicKey, hash_value};
+use crate::{Digest, Domain, Error, IssuerKey, ParameterOptions, Party, PublicKey, RequestKind, hash_value};
 
 /// The format version of a [`Profile`].
 pub const PROFILE_VERSION: u32 = 1;
@@ -117,7 +118,7 @@ impl Parameters {
             return fail(format!("max_staleness={} must be between 1 and {MAX_STALENESS_LIMIT}", self.max_staleness));
         }
         self.options.validate_retention(self.max_staleness).or_else(fail)?;
-        if let Err(error) = self.create_catalog() {
+        if let Err(error) = self.create_catalog(self.catalog_rows) {
             return fail(format!("catalog_rows={}: {error}", self.catalog_rows));
         }
         self.learning
@@ -140,8 +141,8 @@ impl Parameters {
         self.catalog_rows.div_ceil(MAX_SHARD_COUNT).max(1).next_multiple_of(TILE_ROWS as u32)
     }
 
-    fn create_catalog(&self) -> Result<Catalog, duet_dpf::Error> {
-        Catalog::new(self.catalog_rows, hash_value(Domain::SlotSeed, &self.seed).0)
+    fn create_catalog(&self, row_count: u32) -> Result<Catalog, duet_dpf::Error> {
+        Catalog::new(row_count, hash_value(Domain::SlotSeed, &self.seed).0)
     }
 }
 
@@ -202,6 +203,7 @@ pub struct Deployment {
     profiles: ProfilePair,
     id: Digest,
     catalog: Catalog,
+    page_catalog: Catalog,
     pub(crate) verified_headers: VerifiedHeaders,
 }
 
@@ -231,8 +233,10 @@ impl Deployment {
         }
         leader.parameters.validate()?;
         let id = hash_value(Domain::Deployment, &(&leader.parameters, &leader.keys, &helper.keys));
-        let catalog = leader.parameters.create_catalog()?;
-        Ok(Self { profiles: ProfilePair { leader, helper }, id, catalog, verified_headers: VerifiedHeaders::default() })
+        let catalog = leader.parameters.create_catalog(leader.parameters.catalog_rows)?;
+        let page_catalog = leader.parameters.create_catalog(IndexShape::new(catalog.row_count()).page_count)?;
+        let profiles = ProfilePair { leader, helper };
+        Ok(Self { profiles, id, catalog, page_catalog, verified_headers: VerifiedHeaders::default() })
     }
 
     /// Returns the hash of the parameters and both operators' keys. Addresses, token issuers and TLS authorities are
@@ -249,6 +253,11 @@ impl Deployment {
     /// Returns the geometry of the keys.
     pub fn get_catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// Returns the geometry of the key in a request of `kind`: that of the model, or that of the index's pages.
+    pub fn get_key_catalog(&self, kind: RequestKind) -> &Catalog {
+        if kind == RequestKind::PageFetch { &self.page_catalog } else { &self.catalog }
     }
 
     /// Returns a token issuer that both operators trust. Whoever holds its key can invent devices.

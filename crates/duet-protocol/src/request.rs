@@ -25,6 +25,8 @@ pub enum RequestKind {
     Fetch,
     /// An update key and its sparsity proof.
     Upload,
+    /// Like [`Self::Fetch`], for the pages of the index and in the geometry of [`Deployment::get_key_catalog`].
+    PageFetch,
 }
 
 /// The part of a request that both operators read.
@@ -36,7 +38,8 @@ pub struct RequestHeader {
     pub deployment_id: Digest,
     /// The key that signs the request, and that the device token certifies.
     pub device_key: PublicKey,
-    /// For a fetch, the lowest acceptable version. For an upload, the version that it was trained on.
+    /// For a fetch, the lowest acceptable version. For an upload, the version that it was trained on. For a page
+    /// fetch, the index's version.
     pub version: Version,
     /// The key to which the leader's share is sealed.
     pub leader_key_id: SealingKeyId,
@@ -54,7 +57,7 @@ pub struct Request {
 }
 
 impl Request {
-    /// Returns the length of every request of `kind`.
+    /// Returns the length of every request of `kind`, whose [`Deployment::get_key_catalog`] is `catalog`.
     pub fn get_length(catalog: &Catalog, kind: RequestKind) -> usize {
         Layout::new(catalog, kind).helper_share_end + SIGNATURE_BYTES
     }
@@ -77,12 +80,35 @@ impl Request {
         keys: &SealingKeys,
         device_key: &SigningKey,
         min_version: Version,
+        shares: KeyShares,
+        rng: &mut impl rand::CryptoRng,
+    ) -> Result<(Self, MaskSecret), Error> {
+        Self::seal_with_mask(deployment, keys, device_key, (RequestKind::Fetch, min_version), shares, rng)
+    }
+
+    /// Like [`Self::seal_fetch`], for pages of the index that has exactly `index_version`.
+    pub fn seal_page_fetch(
+        deployment: &Deployment,
+        keys: &SealingKeys,
+        device_key: &SigningKey,
+        index_version: Version,
+        shares: KeyShares,
+        rng: &mut impl rand::CryptoRng,
+    ) -> Result<(Self, MaskSecret), Error> {
+        Self::seal_with_mask(deployment, keys, device_key, (RequestKind::PageFetch, index_version), shares, rng)
+    }
+
+    fn seal_with_mask(
+        deployment: &Deployment,
+        keys: &SealingKeys,
+        device_key: &SigningKey,
+        target: (RequestKind, Version),
         mut shares: KeyShares,
         rng: &mut impl rand::CryptoRng,
     ) -> Result<(Self, MaskSecret), Error> {
         let secret = Secret::generate(rng);
         shares.helper_share.extend_from_slice(&secret.0);
-        let request = Self::seal(deployment, keys, device_key, (RequestKind::Fetch, min_version), &shares, rng)?;
+        let request = Self::seal(deployment, keys, device_key, target, &shares, rng)?;
         let mask_secret = MaskSecret::new(secret, request.message_id);
         Ok((request, mask_secret))
     }
@@ -105,7 +131,7 @@ impl Request {
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
         Self::check_prefix(deployment, &bytes)?;
-        let request = Self::parse(Layout::new(deployment.get_catalog(), kind), bytes)?;
+        let request = Self::parse(Layout::new(deployment.get_key_catalog(kind), kind), bytes)?;
         if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
     }
 
@@ -195,7 +221,7 @@ impl Request {
             leader_key_id: keys.leader.value.id,
             helper_key_id: keys.helper.value.id,
         };
-        let layout = Layout::new(deployment.get_catalog(), kind);
+        let layout = Layout::new(deployment.get_key_catalog(kind), kind);
         let length = layout.helper_share_end + SIGNATURE_BYTES;
         let mut bytes = encode(&header);
         bytes.reserve_exact(length - bytes.len());
@@ -265,7 +291,7 @@ struct Layout {
 impl Layout {
     fn new(catalog: &Catalog, kind: RequestKind) -> Self {
         let (public_bytes, leader_bytes, helper_bytes) = match kind {
-            RequestKind::Fetch => (
+            RequestKind::Fetch | RequestKind::PageFetch => (
                 catalog.fetch_public_bytes(),
                 catalog.fetch_secret_bytes(),
                 catalog.fetch_secret_bytes() + size_of::<Secret>(),

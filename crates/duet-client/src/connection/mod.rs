@@ -294,7 +294,9 @@ impl Connection {
     ) -> Result<Bytes, Error> {
         let catalog = self.get_deployment().get_catalog();
         let (path, max_body_bytes) = match request.get_header().kind {
-            RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(catalog) + FetchResponse::GRAM_SIZE_BYTES),
+            RequestKind::Fetch | RequestKind::PageFetch => {
+                (FETCH_PATH, FetchResponse::get_max_length(catalog) + FetchResponse::GRAM_SIZE_BYTES)
+            }
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
         let parts = match (request.as_bytes(), Request::locate_shared_levels(catalog).start) {

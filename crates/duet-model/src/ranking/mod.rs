@@ -9,10 +9,12 @@ mod index;
 mod policy;
 mod prediction;
 mod record;
+mod retrieval;
 mod taste;
 mod update;
 
 pub(crate) use self::index::TrackIndex;
 pub use self::policy::MAX_RANKING_SIGNAL_SHARE;
+pub use self::retrieval::*;
 pub use self::update::MAX_RANKING_RATING_COUNT;
 pub(crate) use self::update::RankingRule;

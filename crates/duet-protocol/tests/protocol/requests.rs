@@ -13,7 +13,7 @@ const SEALING_OVERHEAD_BYTES: usize = 48;
 fn open_share(fixture: &Fixture, request: &Request, party: Party) -> Result<(), Error> {
     let (catalog, key) = (fixture.deployment.get_catalog(), derive_opening_key(request, party));
     match request.get_header().kind {
-        RequestKind::Fetch => request.open_fetch(catalog, party, &key).map(drop),
+        RequestKind::Fetch | RequestKind::PageFetch => request.open_fetch(catalog, party, &key).map(drop),
         RequestKind::Upload => request.open_update(catalog, party, &key).map(drop),
     }
 }

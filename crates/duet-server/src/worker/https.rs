@@ -145,7 +145,9 @@ impl PhoneApi {
         }
         match (self.view.get_state(), kind) {
             (WorkerState::Active, RequestKind::Upload) => self.ingest.check_availability(),
-            (WorkerState::Active | WorkerState::Draining, RequestKind::Fetch) => self.fetcher.check_availability(),
+            (WorkerState::Active | WorkerState::Draining, RequestKind::Fetch | RequestKind::PageFetch) => {
+                self.fetcher.check_availability()
+            }
             _ => Err(Failure::new(ErrorCode::Unavailable, OUT_OF_SERVICE)),
         }
     }
@@ -155,7 +157,9 @@ impl PhoneApi {
     fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
         let upload_delay = self.pacer.estimate_upload_delay();
         let has_capacity = match kind {
-            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
+            RequestKind::Fetch | RequestKind::PageFetch => {
+                upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension
+            }
             RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
@@ -194,7 +198,9 @@ impl PhoneApi {
     /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
     async fn handle_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         let (response, code) = match kind {
-            RequestKind::Fetch => (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable),
+            RequestKind::Fetch | RequestKind::PageFetch => {
+                (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable)
+            }
             RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
         };
         tokio::select! {
@@ -216,7 +222,7 @@ async fn post_request(
     let (trees, mut known_device) = (&api.admission.trees, None);
     let result = async {
         let deployment = &api.identity.deployment;
-        let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_catalog(), kind))?;
+        let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_key_catalog(kind), kind))?;
         let device = *known_device.insert(token.claims.get_subject());
         // A worker that is cut off does not see that round end.
         if api.view.get_synchronized_status().is_ok() {
@@ -247,7 +253,7 @@ async fn post_request(
         Ok::<_, Failure>((result?, start_time.elapsed()))
     }
     .await;
-    let kind_name = if kind == RequestKind::Fetch { "fetch" } else { "upload" };
+    let kind_name = if kind == RequestKind::Upload { "upload" } else { "fetch" };
     api.metrics
         .record_request(kind_name, result.as_ref().map(|(_, duration)| *duration).map_err(|failure| failure.code));
     if kind == RequestKind::Upload && result.is_ok() {
@@ -255,7 +261,7 @@ async fn post_request(
     }
     result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
         retry_window: match (kind, failure.code) {
-            (RequestKind::Fetch, ErrorCode::Overloaded) => Some(api.pacer.refuse_fetch()),
+            (RequestKind::Fetch | RequestKind::PageFetch, ErrorCode::Overloaded) => Some(api.pacer.refuse_fetch()),
             (_, ErrorCode::DeviceLimit) => Some(DEVICE_LIMIT_WINDOW),
             _ => None,
         },

@@ -39,7 +39,7 @@ impl OutcomeMonitor {
             match (timeout(Outcomes::STALL_INTERVAL, &mut response).await, kind) {
                 (Ok(result), _) => break result,
                 (_, RequestKind::Upload) => self.uploads.lock().record_failure(self.get_time(), start_time, device),
-                (_, RequestKind::Fetch) => {}
+                (_, RequestKind::Fetch | RequestKind::PageFetch) => {}
             }
         };
         match &result {
