@@ -7,6 +7,7 @@
 **Cause.** A worker asked only an active worker of the other operator, which could not reach that operator's holders either.
 
 **Fix.** A worker then also asks one of the other operator's workers that are cordoned as unreachable, chosen at random. The links between the operators must work.
+The [coordinators now carry such files](zone-split-hides-a-new-segment.md), which replaced this fix.
 
 **Cost.** One more call for a blob that no active worker has.
 

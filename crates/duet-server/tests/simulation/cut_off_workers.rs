@@ -159,6 +159,14 @@ fn measure_publication_gap(scenario: &mut Scenario) -> u64 {
     max_gap
 }
 
+/// In the control no upload arrives until the smaller zone is cordoned.
+#[test]
+fn an_upload_that_is_acked_at_the_start_of_a_zone_split_stops_no_round() {
+    assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
+        measure_zone_split(directory, false, !has_trigger)
+    });
+}
+
 mod known_issues {
     use super::*;
     use crate::publication::set_down;
@@ -196,16 +204,6 @@ mod known_issues {
             }
             scenario.run_for(4);
             4 + count_wrong_seconds(&mut scenario, &group, 30)
-        });
-    }
-
-    /// In the control no upload arrives until the smaller zone is cordoned.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds without a publication")]
-    fn an_upload_that_is_acked_at_the_start_of_a_zone_split_stops_no_round() {
-        assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
-            measure_zone_split(directory, false, !has_trigger)
         });
     }
 

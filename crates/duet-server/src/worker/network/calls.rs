@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Member, Route, TIMING, WorkerDirectory, WorkerId, WorkerInfo};
+use duet_control::{Fault, Member, Route, TIMING, WorkerDirectory, WorkerId, WorkerInfo};
 use duet_protocol::Payload;
 use duet_protocol::http::ErrorCode;
 use duet_transport::{Method, RpcError, Side};
@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::links::ProxySearch;
 use super::{Link, Network};
 use crate::Failure;
 use crate::api::{CoordinatorProxyCall, ProxiedCall, ProxyCall};
@@ -34,7 +35,8 @@ impl Network {
         self.call_while((side, id), request, timeout, |member| member.state.get_fault().is_none()).await
     }
 
-    /// Like [`Self::call_worker`], also for a cordoned worker.
+    /// Like [`Self::call_worker`], also for a cordoned worker. If the target is across a split of this operator's workers,
+    /// a coordinator carries the call.
     pub(crate) async fn call_cordoned_worker<M: Method + Clone>(
         &self,
         side: Side,
@@ -42,7 +44,15 @@ impl Network {
         request: M,
         timeout: Duration,
     ) -> Result<M::Response, RpcError> {
-        self.call_while((side, id), request, timeout, |_| true).await
+        let (link, directory) = ((side, id), self.view.get_directory(side));
+        let fault = directory.get_member(id).and_then(|member| member.state.get_fault());
+        if side == Side::Own
+            && fault == Some(Fault::Unreachable)
+            && let ProxySearch::Found(route) = self.search_proxies(link, self.list_coordinator_routes()).await
+        {
+            return self.send(link, route, request, timeout).await;
+        }
+        self.call_while(link, request, timeout, |_| true).await
     }
 
     /// Sends `request` at most once to the worker `id` of this operator, and gives up as soon as the link is in doubt.

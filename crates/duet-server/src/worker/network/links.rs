@@ -109,6 +109,10 @@ impl Network {
         proxies.iter().map(|info| Route::Proxy(info.get_id())).collect()
     }
 
+    pub(super) fn list_coordinator_routes(&self) -> Vec<Route> {
+        (0..self.get_coordinators().len()).map(Route::Coordinator).collect()
+    }
+
     /// Returns the time after which a ping to the operator `side` is late.
     pub(super) fn get_ping_delay(&self, side: Side) -> Duration {
         self.get_routes(side).borrow().get_hedge_delay(BulkPing::NAME)
@@ -182,7 +186,7 @@ impl Network {
     async fn find_proxy(&self, link @ (side, _): Link) -> ProxySearch {
         let mut proxies = self.list_proxies(link);
         if proxies.is_empty() && side == Side::Own {
-            proxies = (0..self.get_coordinators().len()).map(Route::Coordinator).collect();
+            proxies = self.list_coordinator_routes();
         }
         if let Some(proxy) = self.get_state(link).get_route()
             && (matches!(proxy, Route::Proxy(_)) || proxies.contains(&proxy))

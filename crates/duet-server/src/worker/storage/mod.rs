@@ -16,13 +16,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Fault, TIMING, WorkerId, WorkerInfo, may_use_reserve};
+use duet_control::{TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
 use duet_transport::{Router, RpcError, Side};
 use futures::future::{Either, select};
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::scrubber::run_scrubber;
@@ -189,14 +189,7 @@ impl Storage {
     async fn read_from_peer(&self, id: BlobId) -> Result<Payload> {
         let peer = self.choose_peer().context("it has no workers")?;
         let request = ReadBlob { id, searches_operator: true };
-        let mut bytes = self.network.call_worker(Side::Peer, peer, request.clone(), TIMING.attempt_timeout).await;
-        // If both operators' workers are split, all copies can be on the sides that are cordoned.
-        if bytes.is_err()
-            && let Some(peer) = self.choose_unreachable_peer()
-        {
-            bytes = self.network.call_cordoned_worker(Side::Peer, peer, request, TIMING.attempt_timeout).await;
-        }
-        check_hash(id, bytes?)
+        check_hash(id, self.network.call_worker(Side::Peer, peer, request, TIMING.attempt_timeout).await?)
     }
 
     pub(crate) async fn locate_blob(&self, id: BlobId) -> Result<Vec<WorkerId>> {
@@ -207,13 +200,6 @@ impl Storage {
             .iter()
             .map(WorkerInfo::get_id)
             .collect())
-    }
-
-    /// Returns a random worker of the other operator that its active workers cannot reach.
-    fn choose_unreachable_peer(&self) -> Option<WorkerId> {
-        let directory = self.view.get_directory(Side::Peer);
-        let members = directory.members.iter().filter(|member| member.state.get_fault() == Some(Fault::Unreachable));
-        members.map(|member| member.id).choose(&mut rand::rng())
     }
 
     fn choose_peer(&self) -> Option<WorkerId> {
