@@ -24,5 +24,9 @@ from the helper, and only after the helper has lost its ledger. Every other bloc
 A language model that had not written the change agreed that the checker was wrong, and found the first version too lenient. The replacement must now be empty, the signatures, the
 previous hash and the approvals are checked when the helper commits, and one loss of the ledger excuses one replacement. The round size and the copies of a block that is lost are still not checked.
 
-It also found two defects by reading, both open. The helper applies a lowered retention at its own commit, so it can delete versions on the strength of a block that is then replaced. It should
-wait until the leader's status shows the change. And the helper's status calls the change agreed at that point.
+It also found two defects by reading, both now fixed. The helper applied a lowered retention at its own commit, so it could delete versions on the strength of a block that was then replaced.
+And its status called the change agreed at that point.
+
+The helper's ledger now records whether its last block agrees on a change, and the leader proposes another block at once. The leader's status would prove the commit too, but
+a helper that restarts in an outage would forget it, and show an agreed change as proposed again. A block that only agrees is no `AckedBlock`, so `ConfirmBlock` cannot name it.
+The tests are in `voidable_agreement.rs`.

@@ -14,14 +14,23 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{BlockHeader, CosignedHeader, Deployment, Party, Signed, SigningKey};
 use parking_lot::Mutex;
 
 use crate::format::{Format1State, Snapshot, Stored};
 use crate::{
     AckedBlock, Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
-    Policy, Proposal, RoundAge, Rules, Settings,
+    Policy, Proposal, RetentionPolicy, RoundAge, Rules, Settings,
 };
+
+/// The helper's last block agrees on a change. If the helper lost its ledger before the leader's commit, an empty block would
+/// replace that one. The next block proves the commit, and the leader proposes it at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct VoidableAgreement {
+    /// The co-signed retention before the block.
+    pub previous_retention: Option<RetentionPolicy>,
+}
 
 /// One replica of one operator's ledger.
 #[derive(Clone)]
@@ -33,6 +42,7 @@ pub struct Ledger {
     pub(crate) settings: Settings,
     round_age: RoundAge,
     confirmed_block: Option<AckedBlock>,
+    voidable_agreement: Option<VoidableAgreement>,
     /// The block that [`Ledger::validate`] executed last, so that a primary executes each block once, and without
     /// excluding readers.
     validated_block: Arc<Mutex<Option<Block>>>,
@@ -50,6 +60,7 @@ impl Ledger {
             settings: Settings::default(),
             round_age: RoundAge::default(),
             confirmed_block: None,
+            voidable_agreement: None,
             validated_block: Arc::default(),
             format_1: Format1State::default(),
         }
@@ -78,6 +89,11 @@ impl Ledger {
     /// Returns the latest value of [`Command::ConfirmBlock`].
     pub fn get_confirmed_block(&self) -> Option<AckedBlock> {
         self.confirmed_block
+    }
+
+    /// Helper: returns the agreement of the last block, if it has one.
+    pub fn get_voidable_agreement(&self) -> Option<VoidableAgreement> {
+        self.voidable_agreement
     }
 
     /// Helper: returns the answer to a proposal with `header`, or `None` if it must first be appended.
@@ -150,12 +166,14 @@ impl Ledger {
             round_age: self.round_age,
             retention,
             confirmed_block: self.confirmed_block,
+            voidable_agreement: self.voidable_agreement,
         }))
     }
 
     /// Replaces the state with one of this operator's snapshots, if that matches its signed headers.
     pub fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<(), LedgerError> {
-        let Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block } = snapshot.into_current();
+        let Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block, voidable_agreement } =
+            snapshot.into_current();
         let height = checkpoint.get_height();
         let diverge = |cause| LedgerError::Diverged { height, cause: Box::new(cause) };
         checkpoint.verify_stored(self.chain.get_deployment()).map_err(diverge)?;
@@ -166,6 +184,7 @@ impl Ledger {
         });
         (self.pending, self.chain, self.settings) = (pending.transpose().map_err(diverge)?, chain, settings);
         (self.round_age, self.confirmed_block, self.format_1.unmatched_commit) = (round_age, confirmed_block, None);
+        self.voidable_agreement = voidable_agreement;
         Ok(())
     }
 
@@ -184,7 +203,11 @@ impl Ledger {
                     self.validated_block.lock().take().filter(|block| block.header == proposal.header.value);
                 let block = validated.map_or_else(|| self.execute_proposal(&proposal), Ok)?;
                 let helper_signature = self.identity_key.sign(self.chain.get_deployment().get_id(), &block.header);
+                let (change_count, previous_retention) =
+                    (self.chain.get_change_count(), self.chain.get_retention_policy());
                 self.chain.apply(&block, proposal.attach_signature(helper_signature));
+                let has_agreement = proposal.body.rules >= Rules::V4 && self.chain.get_change_count() > change_count;
+                self.voidable_agreement = has_agreement.then_some(VoidableAgreement { previous_retention });
             }
             Command::Commit(head) => {
                 let pending = self.match_pending(&head)?;
@@ -194,7 +217,7 @@ impl Ledger {
             Command::Adopt(checkpoint) => {
                 self.check_checkpoint(&checkpoint)?;
                 self.chain.adopt_checkpoint(*checkpoint);
-                self.pending = None;
+                (self.pending, self.voidable_agreement) = (None, None);
             }
             Command::ConfirmBlock(block) => self.confirmed_block = Some(block),
             Command::ChangeSetting(change, term_id) => self.settings.apply_change(change, term_id),

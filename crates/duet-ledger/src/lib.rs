@@ -33,7 +33,7 @@ pub use chain::{
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;
 pub use format::{Format3Settings, LedgerSnapshot, LogEntry};
-pub use ledger::Ledger;
+pub use ledger::{Ledger, VoidableAgreement};
 pub use policy::Policy;
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;

@@ -173,7 +173,9 @@ impl<T> Proposer<T> {
         body.advances_epoch =
             measure_age(&mut self.epoch, chain.get_epoch(), now) >= EPOCH_DURATION && !self.is_epoch_deferred;
         let has_entries = body != BlockBody { round_size: body.round_size, ..BlockBody::default() };
-        (std::mem::take(&mut self.is_block_requested) || has_entries).then_some(NextBlock { body, responders })
+        // Only the next block shows the helper that an agreement is committed. See `VoidableAgreement`.
+        let is_requested = std::mem::replace(&mut self.is_block_requested, body.agreement.is_some());
+        (is_requested || has_entries).then_some(NextBlock { body, responders })
     }
 
     /// Returns the open round if it is to be sealed before it is full. A pause does not hold back the operators' changes.

@@ -38,7 +38,7 @@ pub struct ChangeStatus {
     pub own_approval: Option<ApprovalSummary>,
     /// Why that change cannot be agreed now, although it was valid when it was approved.
     pub deferral_reason: Option<String>,
-    /// Leader: whether a block that awaits the helper's signature holds that change, which then cannot be withdrawn.
+    /// Whether that change is in a block that the leader is not known to have committed. It then cannot be withdrawn.
     pub is_proposed: bool,
     /// The block of an earlier release that awaits this operator's administrator.
     pub unresolved_block: Option<UnresolvedBlock>,
@@ -109,11 +109,11 @@ impl Cosigner {
         (hashes == [approval.compute_hash(); 2]).then_some(Agreement { approval, endorsement })
     }
 
-    /// Returns what an administrator sees.
+    /// Returns what an administrator sees. A [`VoidableAgreement`](duet_ledger::VoidableAgreement) appears as proposed.
     pub fn get_change_status(&self, now: Duration, ledger: &Ledger, scheduler: &Scheduler) -> ChangeStatus {
         let (chain, peer) = (ledger.get_chain(), self.get_peer_status(now));
         let scheduled = chain.get_scheduled_change();
-        ChangeStatus {
+        let status = ChangeStatus {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             retention: chain.get_retention_policy(),
@@ -130,6 +130,20 @@ impl Cosigner {
             is_reversal_pending: chain
                 .get_latest_version()
                 .is_some_and(|latest| latest.record.changes.next_reversal.is_some()),
+        };
+        let Some((agreement, scheduled)) = ledger.get_voidable_agreement().zip(scheduled) else { return status };
+        let (hash, description) = (scheduled.approval.compute_hash(), scheduled.approval.change.to_string());
+        let approval = Some(ApprovalSummary { hash, description, is_stored: true, is_deferred: false });
+        ChangeStatus {
+            agreed_count: scheduled.approval.sequence_number,
+            parameters: (&chain.get_published_parameters()).into(),
+            retention: agreement.previous_retention,
+            own_approval: approval.clone(),
+            is_proposed: true,
+            peer_approval: approval,
+            scheduled_change: None,
+            scheduled_round: None,
+            ..status
         }
     }
 }

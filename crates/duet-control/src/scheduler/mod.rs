@@ -65,6 +65,9 @@ pub struct Conditions {
     /// Helper: the first version whose publication the leader is not known to have committed. It may have to be built again,
     /// so the workers are not told of it and keep its inputs.
     pub first_voidable_version: Option<Version>,
+    /// Helper: whether the leader is not known to have committed the last agreement. It may have lowered the retention, so
+    /// nothing is deleted.
+    pub has_voidable_agreement: bool,
     /// Both operators' current sealing keys, once the other operator has been reached.
     pub sealing_keys: Option<SealingKeys>,
     /// Which of this operator's HPKE keys are in use.
@@ -426,8 +429,8 @@ impl Scheduler {
             self.is_scan_synchronized = conditions.is_synchronized;
             let is_final = conditions.is_publication_final(chain);
             self.storage.has_voidable_version = !is_final;
-            let conditions =
-                Conditions { is_synchronized: conditions.is_synchronized && is_final, ..conditions.clone() };
+            let may_delete = conditions.is_synchronized && is_final && !conditions.has_voidable_agreement;
+            let conditions = Conditions { is_synchronized: may_delete, ..conditions.clone() };
             self.storage.collect_garbage(chain, &conditions, &mut self.membership);
             self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
         }

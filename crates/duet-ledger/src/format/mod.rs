@@ -19,7 +19,7 @@ pub(crate) use replay::Format1State;
 pub use v3_settings::Format3Settings;
 
 use crate::chain::RetentionRecord;
-use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings};
+use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings, VoidableAgreement};
 
 const VERSION_MARKER: u8 = 0xff;
 const FORMAT_VERSION: u8 = 4;
@@ -41,6 +41,7 @@ pub(crate) struct Snapshot {
     pub(crate) round_age: RoundAge,
     pub(crate) retention: RetentionRecord,
     pub(crate) confirmed_block: Option<AckedBlock>,
+    pub(crate) voidable_agreement: Option<VoidableAgreement>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

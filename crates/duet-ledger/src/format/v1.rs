@@ -92,6 +92,7 @@ impl From<Snapshot> for super::Snapshot {
             settings,
             round_age: Default::default(),
             confirmed_block: None,
+            voidable_agreement: None,
             retention: Default::default(),
         }
     }

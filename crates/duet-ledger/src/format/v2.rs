@@ -35,6 +35,7 @@ impl From<Snapshot> for super::Snapshot {
             round_age: Default::default(),
             retention: Default::default(),
             confirmed_block: None,
+            voidable_agreement: None,
         }
     }
 }

@@ -73,6 +73,14 @@ impl Command {
 
 impl From<Snapshot> for super::Snapshot {
     fn from(Snapshot { checkpoint, pending, settings, round_age, retention, confirmed_block }: Snapshot) -> Self {
-        Self { checkpoint, pending, settings: settings.into(), round_age, retention: retention.into(), confirmed_block }
+        Self {
+            checkpoint,
+            pending,
+            settings: settings.into(),
+            round_age,
+            retention: retention.into(),
+            confirmed_block,
+            voidable_agreement: None,
+        }
     }
 }

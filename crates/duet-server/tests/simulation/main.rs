@@ -37,6 +37,7 @@ mod system;
 mod topology;
 mod trace;
 mod updates;
+mod voidable_agreement;
 mod worker_secrets;
 mod worker_states;
 mod world;

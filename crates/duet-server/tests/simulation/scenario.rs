@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::changes::PlannedChange;
 use crate::disk::DiskMode;
 use crate::endpoint::{Endpoint, Message, Response};
 use crate::phone::Phone;
@@ -64,6 +65,8 @@ pub struct Options {
     pub has_noise: bool,
     pub shares_damaged_copies: bool,
     pub min_workers_for_roles: usize,
+    /// Returns the changes that both administrators approve, given the deployment's parameters.
+    pub plan_changes: fn(&Parameters) -> Vec<PlannedChange>,
 }
 
 impl Default for Options {
@@ -80,6 +83,7 @@ impl Default for Options {
             has_noise: false,
             shares_damaged_copies: false,
             min_workers_for_roles: Policy::new(1).min_workers_for_roles,
+            plan_changes: |_| Vec::new(),
         }
     }
 }
@@ -267,7 +271,7 @@ fn create_topology(options: &Options) -> Topology {
             min_workers_for_roles: options.min_workers_for_roles,
             ..Policy::new(options.round_size)
         },
-        changes: Vec::new(),
+        changes: (options.plan_changes)(&parameters),
         nodes: PARTIES.into_iter().flat_map(create_nodes).collect(),
         coordinator_count: COORDINATOR_COUNT,
         phone_count: 0,

@@ -15,8 +15,10 @@ pub fn list_change_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     }
     facts.extend(ledger.changes.deferral_reason.clone().map(|reason| ("Deferred change", reason)));
     if ledger.changes.is_proposed {
-        facts
-            .push(("Proposed change", "it awaits the helper's signature, and this operator cannot withdraw it".into()));
+        facts.push((
+            "Proposed change",
+            "it awaits the helper's signature or the leader's commit, and this operator cannot withdraw it".into(),
+        ));
     }
     if let Some(change) = scheduled_change {
         let LedgerStatus { open_round, min_round_size, .. } = ledger;
