@@ -111,8 +111,7 @@ async fn run_cluster(
     cluster: &Arc<LocalCluster>,
     directory: &Path,
 ) -> Result<Report> {
-    let round_trip = Duration::from_secs_f64(scenario.cluster.operator_round_trip_ms / 1e3);
-    let network = Network::start(&options.program, cluster.list_nodes(), round_trip)?;
+    let network = Network::start(&options.program, cluster.list_nodes(), scenario)?;
     let disks = Disks::attach(scenario, cluster, directory)?;
     allow_memory_faults(scenario, cluster);
     cluster.start_all()?;

@@ -60,8 +60,8 @@ impl NodeController {
 
     /// Returns when `fault` is fully in force on `nodes`.
     pub fn start_fault(&self, fault: &Fault, nodes: &FaultNodes, snapshot_directory: Option<&Path>) -> Result<()> {
-        if fault.action == Action::Partition {
-            return self.network.add_partition(nodes.to_partition(fault.direction));
+        if fault.action.affects_links() {
+            return self.network.add_partition(nodes.to_partition(fault));
         }
         let actions = &mut *self.actions.lock();
         if !fault.action.is_killing() {
@@ -76,8 +76,8 @@ impl NodeController {
 
     /// Restarts, resumes, repairs or reconnects `nodes`.
     pub fn end_fault(&self, fault: &Fault, nodes: &FaultNodes) -> Result<()> {
-        if fault.action == Action::Partition {
-            return self.network.remove_partition(&nodes.to_partition(fault.direction));
+        if fault.action.affects_links() {
+            return self.network.remove_partition(&nodes.to_partition(fault));
         }
         self.remove_action(&mut self.actions.lock(), &nodes.targets, fault.action)
     }

@@ -4,7 +4,7 @@ use duet_local::{NodeId, NodeRole};
 use duet_protocol::Party;
 
 use crate::network::Partition;
-use crate::scenario::{Cluster, Direction};
+use crate::scenario::{Cluster, Fault};
 
 /// The nodes that a fault's targets and peers name when it fires.
 #[derive(Clone)]
@@ -36,8 +36,14 @@ impl FaultNodes {
             || !self.targets.iter().any(|node| (node.party, node.role) == (Party::Leader, NodeRole::Worker))
     }
 
-    pub fn to_partition(&self, direction: Direction) -> Partition {
-        Partition { nodes: self.targets.clone(), peers: self.peers.clone(), direction }
+    pub fn to_partition(&self, fault: &Fault) -> Partition {
+        let bytes_per_second = fault.mbit_per_second.map(|mbit_per_second| (mbit_per_second * 125_000.0) as u64);
+        Partition {
+            nodes: self.targets.clone(),
+            peers: self.peers.clone(),
+            direction: fault.direction,
+            bytes_per_second,
+        }
     }
 }
 

@@ -1,10 +1,10 @@
-//! TCP proxies on loopback that partition the cluster and delay the traffic between the operators.
+//! TCP proxies on loopback that partition the cluster, limit its bandwidth, and delay the traffic between the operators.
 //!
 //! A partition resets nothing. Bytes stay in the proxy until it heals, as they would stay in the sender's socket while
 //! the network drops its packets.
 //!
 //! A proxied connection takes two file descriptors, and their number grows with the square of the cluster's size. So
-//! each group of nodes has a proxy process of its own.
+//! each group of nodes has a proxy process of its own, unless connections must share a bandwidth limit.
 
 mod partition;
 mod proxy;
@@ -26,6 +26,7 @@ pub(crate) use self::partition::Partition;
 use self::partition::Peer;
 pub use self::proxy::run_proxy;
 use self::proxy::{ProxySettings, Route};
+use crate::scenario::{Action, Scenario};
 
 /// If all 206 nodes of a cluster with 100 workers for each operator keep both of their connections to each of this many
 /// nodes, a proxy has 13,184 descriptors.
@@ -47,13 +48,15 @@ struct ProxyProcess(Child);
 impl Network {
     /// Starts a proxy on each advertised address of `nodes` that the node itself does not listen on. `program` is a
     /// `duet` executable of this build.
-    pub fn start(program: &Path, nodes: &[Node], operator_round_trip: Duration) -> Result<Self> {
+    pub fn start(program: &Path, nodes: &[Node], scenario: &Scenario) -> Result<Self> {
+        let operator_round_trip = Duration::from_secs_f64(scenario.cluster.operator_round_trip_ms / 1000.0);
+        let group_size = if scenario.has_action(Action::LimitBandwidth) { nodes.len() } else { NODES_PER_PROXY };
         let sources = nodes.iter().filter_map(|node| Some((node.source_address?, node.id)));
         let start_proxy = |routes| {
             let settings = ProxySettings { nodes_by_source: sources.clone().collect(), operator_round_trip, routes };
             ProxyProcess::start(program, &settings)
         };
-        let groups = nodes.chunks(NODES_PER_PROXY).map(|group| group.iter().flat_map(list_routes).collect::<Vec<_>>());
+        let groups = nodes.chunks(group_size).map(|group| group.iter().flat_map(list_routes).collect::<Vec<_>>());
         let processes = groups.filter(|routes| !routes.is_empty()).map(start_proxy).collect::<Result<_>>()?;
         Ok(Self { state: Mutex::new(State { processes, partitions: Vec::new() }) })
     }

@@ -1,4 +1,4 @@
-//! Which traffic a partition blocks.
+//! Which traffic a partition blocks or limits.
 
 use duet_local::NodeId;
 use serde::{Deserialize, Serialize};
@@ -20,20 +20,28 @@ pub(crate) struct Partition {
     pub nodes: Vec<NodeId>,
     pub peers: Option<Vec<NodeId>>,
     pub direction: Direction,
+    /// The bandwidth that all separated connections share in each direction. With `None`, no bytes pass.
+    pub bytes_per_second: Option<u64>,
 }
 
 impl Partition {
     pub(super) fn is_blocking(&self, from: Peer, to: Peer) -> bool {
+        self.bytes_per_second.is_none() && self.find_direction(from, to).is_some()
+    }
+
+    /// Returns the direction in which the bytes from `from` to `to` cross the partition, if it affects them.
+    pub(super) fn find_direction(&self, from: Peer, to: Peer) -> Option<Direction> {
         let contains = |peer| matches!(peer, Peer::Node(node) if self.nodes.contains(&node));
         let is_separated = |peer| match &self.peers {
             Some(peers) => matches!(peer, Peer::Node(node) if peers.contains(&node)),
             None => peer != Peer::Administrator,
         };
-        match (contains(from), contains(to)) {
-            (true, false) => is_separated(to) && self.direction != Direction::Inbound,
-            (false, true) => is_separated(from) && self.direction != Direction::Outbound,
-            _ => false,
-        }
+        let direction = match (contains(from), contains(to)) {
+            (true, false) if is_separated(to) => Direction::Outbound,
+            (false, true) if is_separated(from) => Direction::Inbound,
+            _ => return None,
+        };
+        [Direction::Both, direction].contains(&self.direction).then_some(direction)
     }
 }
 
@@ -53,7 +61,8 @@ pub(super) mod tests {
         for (direction, expected) in
             [(Direction::Both, [true, true]), (Direction::Inbound, [true, false]), (Direction::Outbound, [false, true])]
         {
-            let partition = Partition { nodes: vec![SERVER], peers: Some(vec![CLIENT]), direction };
+            let partition =
+                Partition { nodes: vec![SERVER], peers: Some(vec![CLIENT]), direction, bytes_per_second: None };
             assert_eq!([partition.is_blocking(client, server), partition.is_blocking(server, client)], expected);
             let others = [Peer::Node(NodeId { index: 1, ..CLIENT }), Peer::Phone, Peer::Administrator];
             for (end, other) in itertools::iproduct!([server, client], others) {

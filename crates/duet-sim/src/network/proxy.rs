@@ -12,6 +12,7 @@ use bytes::{Bytes, BytesMut};
 use duet_local::NodeId;
 use duet_transport::bind_listener;
 use futures::future::{join, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -23,9 +24,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::describe_exhausted_limit;
 use super::partition::{Partition, Peer};
 use crate::recorder::wait_until;
+use crate::scenario::Direction;
 
 /// The most bytes of one read.
 const CHUNK_BYTES: usize = 256 << 10;
+/// The same under a bandwidth limit. The connections take turns with one read each.
+const LIMITED_CHUNK_BYTES: usize = 16 << 10;
+/// A limited link makes up for this much idle time, because timers end late.
+const BURST_DURATION: Duration = Duration::from_millis(10);
 /// The reads in flight on a delayed link: up to 64 MiB, which sustains 5 Gbit/s at a round trip of 200 ms.
 const DELAYED_CHUNK_COUNT: usize = 256;
 /// The time between two checks of a socket whose state wakes no task.
@@ -51,6 +57,8 @@ pub(super) struct Route {
 struct Proxy {
     settings: ProxySettings,
     partitions: watch::Sender<Vec<Partition>>,
+    /// When each direction of each bandwidth limit has sent its queue, by the index in `partitions`.
+    idle_times: Mutex<HashMap<(usize, Direction), Instant>>,
 }
 
 /// Runs a proxy process for [`simulate`](crate::simulate), until standard input ends or a limit of the system is exhausted.
@@ -76,7 +84,7 @@ pub async fn run_proxy() -> Result<()> {
 
 impl Proxy {
     fn new(settings: ProxySettings) -> Arc<Self> {
-        Arc::new(Self { settings, partitions: watch::Sender::default() })
+        Arc::new(Self { settings, partitions: watch::Sender::default(), idle_times: Mutex::default() })
     }
 
     /// Forwards the connections of `listener`. A connection that cannot be forwarded would look like a fault of the
@@ -139,7 +147,42 @@ impl Proxy {
                 }
             }
         };
-        tokio::join!(read_chunks(reader, sender), write);
+        tokio::join!(self.read_chunks(reader, sender, from, to), write);
+    }
+
+    /// Sends each read with its time, and an empty chunk at the end of the stream.
+    async fn read_chunks(&self, reader: OwnedReadHalf, sender: mpsc::Sender<(Instant, Bytes)>, from: Peer, to: Peer) {
+        loop {
+            // An idle connection holds no buffer.
+            let _ = reader.readable().await;
+            let is_limited = self.reserve_bandwidth(from, to, 0).is_some();
+            let mut buffer = BytesMut::with_capacity(if is_limited { LIMITED_CHUNK_BYTES } else { CHUNK_BYTES });
+            let is_closed = match reader.try_read_buf(&mut buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                result => result.unwrap_or(0) == 0,
+            };
+            // A short read is copied, so that it does not hold the whole buffer while it is queued.
+            let chunk = if buffer.len() < CHUNK_BYTES / 4 { Bytes::copy_from_slice(&buffer) } else { buffer.freeze() };
+            if let Some(end_time) = self.reserve_bandwidth(from, to, chunk.len()) {
+                sleep_until(end_time).await;
+            }
+            if sender.send((Instant::now(), chunk)).await.is_err() || is_closed {
+                return;
+            }
+        }
+    }
+
+    /// Queues `byte_count` bytes at each bandwidth limit between `from` and `to`, and returns when all have sent them.
+    fn reserve_bandwidth(&self, from: Peer, to: Peer, byte_count: usize) -> Option<Instant> {
+        let reserve = |(index, partition): (usize, &Partition)| {
+            let duration = Duration::from_secs_f64(byte_count as f64 / partition.bytes_per_second? as f64);
+            let (key, earliest_time) = ((index, partition.find_direction(from, to)?), Instant::now() - BURST_DURATION);
+            let mut idle_times = self.idle_times.lock();
+            let idle_time = idle_times.entry(key).or_insert(earliest_time);
+            *idle_time = earliest_time.max(*idle_time) + duration;
+            Some(*idle_time)
+        };
+        self.partitions.borrow().iter().enumerate().filter_map(reserve).max()
     }
 
     async fn wait_until_connected(&self, from: Peer, to: Peer) {
@@ -156,24 +199,6 @@ async fn wait_until_closed(stream: &TcpStream) {
     }
 }
 
-/// Sends each read with its time, and an empty chunk at the end of the stream.
-async fn read_chunks(reader: OwnedReadHalf, sender: mpsc::Sender<(Instant, Bytes)>) {
-    loop {
-        // An idle connection holds no buffer.
-        let _ = reader.readable().await;
-        let mut buffer = BytesMut::with_capacity(CHUNK_BYTES);
-        let is_closed = match reader.try_read_buf(&mut buffer) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-            result => result.unwrap_or(0) == 0,
-        };
-        // A short read is copied, so that it does not hold the whole buffer while it is queued.
-        let chunk = if buffer.len() < CHUNK_BYTES / 4 { Bytes::copy_from_slice(&buffer) } else { buffer.freeze() };
-        if sender.send((Instant::now(), chunk)).await.is_err() || is_closed {
-            return;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
@@ -181,7 +206,6 @@ mod tests {
 
     use super::*;
     use crate::network::partition::tests::{CLIENT, SERVER};
-    use crate::scenario::Direction;
 
     /// Returns the proxy, and the client's and the server's end of one proxied connection.
     async fn connect(round_trip: Duration) -> (Arc<Proxy>, TcpStream, TcpStream) {
@@ -199,7 +223,8 @@ mod tests {
     #[tokio::test]
     async fn a_one_way_partition_holds_data_and_the_close_until_it_heals() {
         let (proxy, mut client, mut server) = connect(Duration::ZERO).await;
-        let partition = Partition { nodes: vec![SERVER], peers: None, direction: Direction::Inbound };
+        let partition =
+            Partition { nodes: vec![SERVER], peers: None, direction: Direction::Inbound, bytes_per_second: None };
         proxy.partitions.send_replace(vec![partition]);
         client.write_u8(1).await.unwrap();
         client.shutdown().await.unwrap();
@@ -215,11 +240,34 @@ mod tests {
     #[tokio::test]
     async fn a_connection_that_is_abandoned_in_a_partition_is_released() {
         let (proxy, client, _server) = connect(Duration::ZERO).await;
-        proxy.partitions.send_replace(vec![Partition { nodes: vec![SERVER], peers: None, direction: Direction::Both }]);
+        proxy.partitions.send_replace(vec![Partition {
+            nodes: vec![SERVER],
+            peers: None,
+            direction: Direction::Both,
+            bytes_per_second: None,
+        }]);
         let mut abandoned = TcpStream::connect(client.peer_addr().unwrap()).await.unwrap();
         abandoned.write_u8(1).await.unwrap();
         abandoned.shutdown().await.unwrap();
         assert!(abandoned.read_u8().await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_a_bandwidth_limit_in_each_direction() {
+        let (proxy, ..) = connect(Duration::ZERO).await;
+        let limit =
+            Partition { nodes: vec![SERVER], peers: None, direction: Direction::Both, bytes_per_second: Some(1000) };
+        proxy.partitions.send_replace(vec![limit]);
+        let (server, client, start_time) = (Peer::Node(SERVER), Peer::Node(CLIENT), Instant::now() - BURST_DURATION);
+        for (from, to, expected_seconds) in [
+            (client, server, Some(2)),
+            (Peer::Phone, server, Some(4)),
+            (server, client, Some(2)),
+            (Peer::Phone, client, None),
+        ] {
+            let expected = expected_seconds.map(|seconds| start_time + Duration::from_secs(seconds));
+            assert_eq!(proxy.reserve_bandwidth(from, to, 2000), expected);
+        }
     }
 
     #[tokio::test]

@@ -22,11 +22,13 @@ pub struct Fault {
     /// More nodes, which are hit at the same time.
     #[serde(default)]
     pub other_targets: Vec<Target>,
-    /// Limits a partition to the links between the targets and these nodes. `None` is every other node and phone.
+    /// Restricts a partition or a bandwidth limit to the links between the targets and these nodes. `None` is every other node and phone.
     pub peers: Option<Vec<Target>>,
-    /// The traffic that a partition blocks.
+    /// The traffic that a partition blocks, or a bandwidth limit counts.
     #[serde(default)]
     pub direction: Direction,
+    /// The bandwidth of `limit_bandwidth` in each direction.
+    pub mbit_per_second: Option<f64>,
     /// The data in which `flip_bit` flips a bit.
     pub memory: Option<MemoryRegion>,
     /// The index of that bit, modulo the size of the data. The default is drawn from the seed.
@@ -91,6 +93,8 @@ pub enum Action {
     Corrupt,
     /// Blocks the traffic between the targeted nodes and all other nodes and phones, or only the fault's `peers`.
     Partition,
+    /// Lets the traffic that a partition would block share `mbit_per_second` in each direction.
+    LimitBandwidth,
     /// Blocks the node's writes and syncs.
     HangDisk,
     /// Fails the node's writes and syncs with `EIO`.
@@ -104,7 +108,7 @@ pub enum Action {
 }
 
 /// The traffic that a partition blocks, as seen from its nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     /// All traffic.
@@ -140,7 +144,12 @@ impl Action {
 
     /// Returns whether the node can complete no upload while the fault is in force.
     pub(crate) fn is_disabling(self) -> bool {
-        !matches!(self, Self::Slow | Self::FlipBit)
+        !matches!(self, Self::Slow | Self::LimitBandwidth | Self::FlipBit)
+    }
+
+    /// Returns whether the proxies carry out the action.
+    pub(crate) fn affects_links(self) -> bool {
+        matches!(self, Self::Partition | Self::LimitBandwidth)
     }
 }
 
@@ -155,6 +164,7 @@ impl Fault {
             other_targets: Vec::new(),
             peers: None,
             direction: Direction::Both,
+            mbit_per_second: None,
             memory: None,
             bit: None,
             persistent: false,
@@ -176,9 +186,14 @@ impl Fault {
         check_range("at_progress", self.at_progress, 0.0, 1.0)?;
         check_range("duration_seconds", self.duration_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
         ensure!(
-            self.direction == Direction::Both || self.action == Action::Partition,
-            "only a partition has a direction"
+            self.direction == Direction::Both || self.action.affects_links(),
+            "only a partition has a direction, or a bandwidth limit"
         );
+        ensure!(
+            self.mbit_per_second.is_some() == (self.action == Action::LimitBandwidth),
+            "action=\"limit_bandwidth\" requires mbit_per_second in a table of faults, and no other action has it"
+        );
+        check_range("mbit_per_second", self.mbit_per_second.unwrap_or(1.0), 0.01, 100_000.0)?;
         match self.action {
             Action::FlipBit => ensure!(self.memory.is_some(), "action=\"flip_bit\" requires memory"),
             _ => ensure!(
@@ -191,7 +206,7 @@ impl Fault {
             "memory=\"noise\" requires the table differential_privacy"
         );
         if let Some(peers) = &self.peers {
-            ensure!(self.action == Action::Partition, "only a partition has peers");
+            ensure!(self.action.affects_links(), "only a partition has peers, or a bandwidth limit");
             ensure!(!peers.is_empty(), "peers is empty, expected at least 1 target");
         }
         for target in self.list_targets().chain(self.list_peers()) {
@@ -230,7 +245,10 @@ impl FaultSeries {
 impl RandomFaults {
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(!self.actions.is_empty(), "random_faults.actions is empty, expected at least 1 action");
-        ensure!(!self.actions.contains(&Action::FlipBit), "random_faults.actions cannot have flip_bit");
+        ensure!(
+            !self.actions.iter().any(|action| matches!(action, Action::FlipBit | Action::LimitBandwidth)),
+            "random_faults.actions cannot have flip_bit or limit_bandwidth"
+        );
         check_range("random_faults.run_seconds", self.run_seconds, 0.0, MAX_SECONDS)?;
         check_range("random_faults.max_duration_seconds", self.max_duration_seconds, 0.0, MAX_SECONDS)
     }

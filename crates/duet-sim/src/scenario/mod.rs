@@ -112,8 +112,13 @@ impl Scenario {
 
     /// Returns whether traffic must pass through proxies.
     pub(crate) fn needs_proxies(&self) -> bool {
-        self.list_possible_faults().any(|(action, _)| action == Action::Partition)
+        self.list_possible_faults().any(|(action, _)| action.affects_links())
             || self.cluster.operator_round_trip_ms > 0.0
+    }
+
+    /// Returns whether a fault may have `action`.
+    pub(crate) fn has_action(&self, action: Action) -> bool {
+        self.list_possible_faults().any(|fault| fault.0 == action)
     }
 
     /// Returns whether a fault with `action` may hit `node`.

@@ -43,6 +43,7 @@ test_scenarios! {
     hung_disks,
     leader_disks_lost,
     leader_unreachable,
+    narrow_link,
     operator_updates,
     overload,
     partial_failures,
