@@ -1,12 +1,14 @@
 //! The operators' side of the sparsity check, and their state in both checks. `docs/keys.md` gives the argument.
 
 use std::fmt;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{ComputeWeights, EvaluateProof};
+use crate::memory_checksum::{sum_parts, sum_words};
 use crate::prg::{Block, context, derive_bytes};
 use crate::proof::DEGREE;
 use crate::range::Comparison;
@@ -21,6 +23,8 @@ pub struct Challenge {
     row_count: usize,
     /// Two weights in each block.
     weights: MappedBlocks,
+    /// Of the other fields, when they were derived.
+    checksum: u64,
 }
 
 impl Challenge {
@@ -33,7 +37,29 @@ impl Challenge {
         let mut weights = MappedBlocks::default();
         let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
         backend.run_kernel(ComputeWeights { point, weights: row_weights });
-        Self { folding_coefficient: elements[1], powers, row_count, weights }
+        let challenge = Self { folding_coefficient: elements[1], powers, row_count, weights, checksum: 0 };
+        Self { checksum: challenge.compute_checksum(challenge.sum_weights(0..row_count)), ..challenge }
+    }
+
+    /// Returns the checksum of the weights of `positions`, which start at an even one.
+    pub(crate) fn sum_weights(&self, positions: Range<usize>) -> u64 {
+        sum_words(bytemuck::cast_slice(&self.get_weight_pairs()[positions.start / 2..positions.end.div_ceil(2)]))
+    }
+
+    /// `weight_sum` is the wrapping sum of [`sum_weights`](Self::sum_weights) over the catalog.
+    pub(crate) fn is_intact(&self, weight_sum: u64) -> bool {
+        self.compute_checksum(weight_sum) == self.checksum
+    }
+
+    fn compute_checksum(&self, weight_sum: u64) -> u64 {
+        sum_parts([&[self.folding_coefficient, weight_sum][..], &self.powers].map(bytemuck::cast_slice))
+    }
+
+    /// Returns the challenge's arrays, so that a test can simulate a hardware error.
+    #[cfg(test)]
+    pub(crate) fn list_arrays_mut(&mut self) -> [&mut [u8]; 2] {
+        let weights = bytemuck::cast_slice_mut(&mut self.weights[..self.row_count.div_ceil(2)]);
+        [bytemuck::cast_slice_mut(&mut self.powers), weights]
     }
 
     pub(crate) fn get_row_count(&self) -> usize {
@@ -60,13 +86,9 @@ impl Challenge {
         let (sum, triple) =
             (self.fold_halves(leaf_sums.map(reduce)) ^ self.fold_halves(proof.sibling_products), proof.triple);
         let masked_factors = [sum ^ triple[0], denominator ^ leading_term ^ triple[1]];
-        CheckState {
-            is_leader: party == Party::Leader,
-            masked_factors,
-            numerator: self.fold_halves(numerators),
-            triple,
-            comparison,
-        }
+        let (is_leader, numerator) = (party == Party::Leader, self.fold_halves(numerators));
+        let state = CheckState { is_leader, masked_factors, numerator, triple, comparison, checksum: 0 };
+        CheckState { checksum: state.compute_checksum(), ..state }
     }
 
     fn fold_halves(&self, [low, high]: [u64; 2]) -> u64 {
@@ -88,7 +110,8 @@ impl fmt::Debug for Challenge {
 /// In the range check the helper calls [`create_choices`](Self::create_choices), the leader
 /// [`answer_choices`](Self::answer_choices), and the helper [`verify_answer`](Self::verify_answer).
 ///
-/// Every message is a function of the key, the challenges and the other operator's message.
+/// Every message is a function of the key, the challenges and the other operator's message. Call
+/// [`verify_checksum`](Self::verify_checksum) between computing a message and sending it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct CheckState {
     is_leader: bool,
@@ -97,9 +120,21 @@ pub struct CheckState {
     numerator: u64,
     triple: [u64; 3],
     comparison: Comparison,
+    /// Of the other fields, when they were computed.
+    checksum: u64,
 }
 
 impl CheckState {
+    /// Fails if the state has changed in memory. Its messages would then differ from those of a retry under the same masks.
+    pub fn verify_checksum(&self) -> Result<(), Error> {
+        (self.compute_checksum() == self.checksum).then_some(()).ok_or(Error::DamagedMemory("a check's state"))
+    }
+
+    fn compute_checksum(&self) -> u64 {
+        let fields = (self.is_leader, self.masked_factors, self.numerator, self.triple, &self.comparison);
+        sum_words(&borsh::to_vec(&fields).expect("a vector accepts any write"))
+    }
+
     /// Returns the message for the other operator.
     pub fn opening(&self) -> [u8; 16] {
         bytemuck::cast(self.masked_factors)

@@ -57,6 +57,9 @@ pub enum Error {
     /// An update key has changed in memory since it was generated or decoded.
     #[error("an update key has changed in memory since it was generated or decoded")]
     DamagedKey,
+    /// Memory that an evaluation has used, other than the keys, has changed. Its results must not be sent or summed.
+    #[error("the memory of {0} does not match its checksum")]
+    DamagedMemory(&'static str),
     /// The memory of a serving table has changed since it was written.
     #[error("the serving table does not match its checksums")]
     DamagedTable,

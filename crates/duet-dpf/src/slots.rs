@@ -9,7 +9,8 @@ pub(crate) const TABLE_SIZE: usize = 88;
 pub(crate) const SLOT_COUNT: usize = TABLE_COUNT * TABLE_SIZE;
 
 /// The position of an index in each table. Only the last table of the payloads is larger than [`TABLE_SIZE`].
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
 pub(crate) struct Candidates([u8; TABLE_COUNT]);
 
 impl Candidates {

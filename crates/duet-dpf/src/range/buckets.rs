@@ -41,11 +41,34 @@ impl BucketSums {
         projections
     }
 
+    /// Returns whether the tables of each kind have equal totals, as they do unless a sum has changed in memory.
+    pub(crate) fn is_consistent(&self) -> bool {
+        have_equal_totals(&self.activities, 1)
+            && have_equal_totals(&self.embeddings, EMBEDDING_LANE_COUNT)
+            && have_equal_totals(&self.scalars, 4)
+            && have_equal_totals(&self.residuals, 1)
+    }
+
     /// Returns the sums that are zero for an honest upload: those of lane 67, and then those of the residuals.
     pub(super) fn list_zero_sums(&self) -> Vec<u32> {
         let last_lanes = self.scalars.as_flattened().iter().map(|scalars| scalars[3]);
         last_lanes.chain(self.residuals.as_flattened().iter().copied()).collect()
     }
+}
+
+/// Each bucket of `tables` has `lane_count` lanes.
+fn have_equal_totals<T: Pod>(tables: &[T], lane_count: usize) -> bool {
+    let totals = Vec::from_iter(tables.iter().map(|table| sum_buckets(bytemuck::cast_slice(&[*table]), lane_count)));
+    totals.iter().all(|total| *total == totals[0])
+}
+
+#[inline(never)]
+fn sum_buckets(table: &[u32], lane_count: usize) -> Vec<u32> {
+    let mut total = vec![0_u32; lane_count];
+    for bucket in table.chunks(lane_count) {
+        total.iter_mut().zip(bucket).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
+    }
+    total
 }
 
 /// Returns the inner product. Inlined, its unrolled copies take the compiler minutes to vectorize.
@@ -74,5 +97,21 @@ impl RowSecret {
     #[inline(always)]
     pub(crate) fn get_scalar_bucket(&self, table: usize) -> usize {
         usize::from(self.0[9 + EMBEDDING_TABLES + table]) % SCALAR_BUCKETS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_any_sum_makes_the_tables_inconsistent() {
+        let mut sums = BucketSums::zeroed();
+        for index in 0..size_of::<BucketSums>() / size_of::<u32>() {
+            for is_consistent in [false, true] {
+                bytemuck::cast_slice_mut::<_, u32>(std::slice::from_mut(&mut sums))[index] ^= 1 << (index % 32);
+                assert_eq!(sums.is_consistent(), is_consistent, "index={index}");
+            }
+        }
     }
 }

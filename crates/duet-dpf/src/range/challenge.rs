@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::RangeLimits;
 use super::buckets::{ProjectionWeights, RowSecret};
 use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
+use crate::memory_checksum::sum_parts;
 use crate::prg::{Cipher, context, derive_bytes};
 use crate::{Catalog, TILE_ROWS};
 
@@ -42,6 +43,8 @@ pub struct RangeChallenge {
     pub(super) intervals: Vec<Interval>,
     /// Added to both shares of each projection, so that a phone cannot choose their carries.
     pub(super) offsets: Vec<u32>,
+    /// Of the other fields, when they were derived.
+    checksum: u64,
 }
 
 /// The pseudorandom sequences of a challenge; see [`Cipher::read_stream`].
@@ -76,7 +79,10 @@ impl RangeChallenge {
         }
         let intervals = limits.map_or(Vec::new(), |limits| limits.list_intervals());
         let offsets = cipher.read_stream(stream::OFFSETS, 0..PROJECTION_COUNT);
-        Self { catalog: catalog.clone(), seed, limits, public_positions, cipher, weights, intervals, offsets }
+        let catalog = catalog.clone();
+        let challenge =
+            Self { catalog, seed, limits, public_positions, cipher, weights, intervals, offsets, checksum: 0 };
+        Self { checksum: challenge.compute_checksum(), ..challenge }
     }
 
     /// Returns a value that differs unless the secret, the limits and the checked rows are equal. It is not secret.
@@ -84,6 +90,35 @@ impl RangeChallenge {
         let mut fingerprint = [0; 16];
         derive_bytes(context::RANGE_FINGERPRINT, &[&self.seed], &mut fingerprint);
         fingerprint
+    }
+
+    pub(crate) fn is_intact(&self) -> bool {
+        self.compute_checksum() == self.checksum
+    }
+
+    fn compute_checksum(&self) -> u64 {
+        sum_parts([
+            &self.seed[..],
+            &[self.limits.is_some().into(), self.public_positions.is_some().into()],
+            bytemuck::cast_slice(self.public_positions.as_deref().unwrap_or_default()),
+            // One block depends on all round keys.
+            &self.cipher.read_stream::<u8>(stream::OFFSETS, 0..16),
+            bytemuck::bytes_of(&*self.weights),
+            bytemuck::cast_slice(&self.intervals),
+            bytemuck::cast_slice(&self.offsets),
+        ])
+    }
+
+    /// Returns the challenge's arrays, so that a test can simulate a hardware error.
+    #[cfg(test)]
+    pub(crate) fn list_arrays_mut(&mut self) -> [&mut [u8]; 5] {
+        [
+            &mut self.seed,
+            bytemuck::cast_slice_mut(self.public_positions.as_deref_mut().unwrap_or_default()),
+            bytemuck::bytes_of_mut(&mut *self.weights),
+            bytemuck::cast_slice_mut(&mut self.intervals),
+            bytemuck::cast_slice_mut(&mut self.offsets),
+        ]
     }
 
     pub(crate) fn has_limits(&self) -> bool {

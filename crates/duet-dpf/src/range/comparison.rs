@@ -33,6 +33,8 @@ pub struct RangeChoices {
 /// The leader's answer to [`RangeChoices`].
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RangeAnswer {
+    /// A keyed hash of the leader's state, so that the answers from two states share no pad.
+    salt: [u8; 16],
     /// For each projection, the encrypted messages of the residues 1 and 2. That of the residue 0 is zero.
     ciphertexts: Vec<[u32; RESIDUE_COUNT - 1]>,
     tag: u32,
@@ -125,8 +127,9 @@ impl Comparison {
                 [create_input(Domain::Pad, index, key), create_input(Domain::Label, index, value)]
             }));
         }
-        self.derive_cipher(choices).encrypt(blocks.as_flattened_mut().as_flattened_mut());
-        let mut answer = RangeAnswer { ciphertexts: Vec::with_capacity(blocks.len()), tag: self.zero_tag };
+        let salt = self.derive_salt();
+        self.derive_cipher(choices, &salt).encrypt(blocks.as_flattened_mut().as_flattened_mut());
+        let mut answer = RangeAnswer { salt, ciphertexts: Vec::with_capacity(blocks.len()), tag: self.zero_tag };
         for blocks in blocks {
             let [first, second, third] = blocks.map(|[pad, label]| (pad ^ label) as u32);
             answer.ciphertexts.push([first ^ second, first ^ third]);
@@ -144,14 +147,27 @@ impl Comparison {
                 tag ^= ciphertext & create_residue_mask(quotient, residue) as u32;
             }
         }
-        self.derive_cipher(&self.create_choices()).encrypt(&mut blocks);
+        self.derive_cipher(&self.create_choices(), &answer.salt).encrypt(&mut blocks);
         let tag = blocks.into_iter().fold(tag, |tag, block| tag ^ block as u32);
         answer.ciphertexts.len() == self.quotients.len() && tag == answer.tag
     }
 
-    /// Binds the pads and the labels to `choices`, so that the answers to two messages are independent.
-    fn derive_cipher(&self, choices: &RangeChoices) -> Cipher {
-        Cipher::derive(context::COMPARISON_KEY, &[&self.upload_secret[..], &choices.shifts].concat())
+    fn derive_salt(&self) -> [u8; 16] {
+        let (mut salt, quotients) = ([0; 16], bytemuck::cast_slice(&self.quotients));
+        derive_bytes(context::ANSWER_SALT, &[&self.transfer_seed, &self.zero_tag.to_le_bytes(), quotients], &mut salt);
+        salt
+    }
+
+    /// Binds the pads and the labels to both operators' inputs, so that different answers are independent.
+    fn derive_cipher(&self, choices: &RangeChoices, salt: &[u8; 16]) -> Cipher {
+        Cipher::derive(context::COMPARISON_KEY, &[&self.upload_secret[..], &choices.shifts, salt].concat())
+    }
+}
+
+impl RangeChoices {
+    /// Returns the [fingerprint](RangeChallenge::get_fingerprint) of the helper's challenge.
+    pub fn get_fingerprint(&self) -> [u8; 16] {
+        self.fingerprint
     }
 }
 

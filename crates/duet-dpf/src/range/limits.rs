@@ -95,7 +95,8 @@ impl RangeLimits {
 }
 
 /// The values that an honest projection can have, modulo 2^32.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub(super) struct Interval {
     pub(super) start: u32,
     /// The number of quotients. It is the largest multiple of [`RESIDUE_COUNT`] at which one spans the interval.

@@ -4,6 +4,7 @@ use bytemuck::Zeroable;
 use rayon::prelude::*;
 
 use super::UpdateKey;
+use super::layout::TreeIndex;
 use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
@@ -14,7 +15,6 @@ use crate::memory_checksum::sum_words;
 use crate::pool::Pool;
 use crate::prg::Block;
 use crate::range::{BucketSums, Comparison};
-use crate::slots::Candidates;
 use crate::{Backend, Challenge, CheckState, Error, RangeChallenge, Sign};
 
 /// The memory that passes reuse.
@@ -42,8 +42,7 @@ pub(super) struct BatchChallenges<'a> {
     pub(super) sparsity: &'a Challenge,
     /// For each group. Groups with the same challenge are adjacent.
     pub(super) ranges: Vec<&'a RangeChallenge>,
-    /// By position.
-    pub(super) leaf_candidates: &'a [Candidates],
+    pub(super) tree_index: &'a TreeIndex,
 }
 
 /// What one thread has summed for the checks, over the chunks that it has expanded.
@@ -55,6 +54,8 @@ struct PartialSums {
     buckets: MappedBlocks,
     /// A buffer for one group and one chunk.
     activities: AlignedBlocks,
+    /// The checksums of the chunks' weights and of their leaves' candidates, each taken after the last read.
+    input_sums: [u64; 2],
 }
 
 impl Batch<'_> {
@@ -69,12 +70,12 @@ impl Batch<'_> {
         let (bucket_blocks, partial_sums) = (count_bucket_blocks(group_size), Pool::<PartialSums>::default());
         self.evaluate_chunks(|kernel, backend| {
             let secrets = challenges.list_chunk_secrets(kernel.chunk);
-            partial_sums.lend_value(|PartialSums { leaf_sums, buckets, activities }| {
+            partial_sums.lend_value(|PartialSums { leaf_sums, buckets, activities, input_sums }| {
                 if leaf_sums.is_empty() {
                     (*leaf_sums, *buckets) = (vec![[0; 2]; group_count * group_size], buffers.buckets.take_value());
                     buckets.reserve(group_count * bucket_blocks).fill(0);
                 }
-                let weights = challenges.sparsity.get_weight_pairs();
+                let (weights, chunk) = (challenges.sparsity.get_weight_pairs(), kernel.chunk);
                 let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
                 let check = Some(ChunkCheck {
                     weights,
@@ -84,6 +85,7 @@ impl Batch<'_> {
                     activities: activities.reserve(MAX_SUBTREE_LEAVES),
                 });
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
+                *input_sums = add_sums(*input_sums, challenges.sum_chunk_inputs(chunk));
             });
         })?;
         let (partial_sums, backend) = (partial_sums.into_values(), self.backend);
@@ -94,14 +96,18 @@ impl Batch<'_> {
                 add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, &mut sums);
             }
             let comparison = Comparison::new(challenge, key, challenge.has_limits().then_some(&sums));
-            challenges.sparsity.start_check(backend, key, leaf_sums, comparison)
+            let state = challenges.sparsity.start_check(backend, key, leaf_sums, comparison);
+            sums.is_consistent().then_some(state).ok_or(Error::DamagedMemory("the range check's sums"))
         };
         let states = self.groups.par_iter().enumerate().flat_map_iter(|(group, keys)| {
             keys.iter().enumerate().map(move |(index, key)| start_check(group, index, key))
         });
-        let states = states.collect();
+        let states: Result<_, _> = states.collect();
+        let input_sums = partial_sums.iter().map(|part| part.input_sums).fold([0; 2], add_sums);
         partial_sums.into_iter().for_each(|part| buffers.buckets.return_value(part.buckets));
-        self.verify_keys().map(|()| states)
+        self.verify_keys()?;
+        challenges.verify_checksums(input_sums)?;
+        states
     }
 
     /// Follows the last read of the keys.
@@ -110,7 +116,7 @@ impl Batch<'_> {
         are_intact.then_some(()).ok_or(Error::DamagedKey)
     }
 
-    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`. Fails if the packed keys change meanwhile.
+    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`. Fails if they or a chunk have changed.
     fn evaluate_chunks(&mut self, run_kernel: impl Fn(EvaluateChunk, Backend) + Sync) -> Result<(), Error> {
         let Self { backend, format, buffers, sign, .. } = *self;
         let (chunks, group_count) = (std::mem::take(&mut self.chunks), self.groups.len());
@@ -124,7 +130,7 @@ impl Batch<'_> {
                 });
             let checksums: Vec<u64> = checksums.collect();
             let next_chunks = Vec::from_iter(chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk));
-            chunks.into_par_iter().zip(next_chunks).for_each(|((chunk, totals), next_chunk)| {
+            chunks.into_par_iter().zip(next_chunks).try_for_each(|((chunk, totals), next_chunk)| {
                 buffers.node_states.lend_value(|states| {
                     let totals = sign.map(|sign| (sign, totals));
                     let check = None;
@@ -133,7 +139,8 @@ impl Batch<'_> {
                         backend,
                     );
                 });
-            });
+                (chunk.compute_checksum() == chunk.checksum).then_some(()).ok_or(Error::DamagedMemory("a layout"))
+            })?;
             let groups = groups.par_chunks(format.count_group_blocks()).zip(checksums);
             let are_intact = groups.all(|(group, checksum)| sum_words(bytemuck::cast_slice(group)) == checksum);
             are_intact.then_some(()).ok_or(Error::DamagedKey)
@@ -141,12 +148,32 @@ impl Batch<'_> {
     }
 }
 
+fn add_sums(first: [u64; 2], second: [u64; 2]) -> [u64; 2] {
+    [0, 1].map(|index| first[index].wrapping_add(second[index]))
+}
+
 impl BatchChallenges<'_> {
+    /// Returns the term of `chunk` in [`PartialSums::input_sums`].
+    fn sum_chunk_inputs(&self, chunk: &Chunk) -> [u64; 2] {
+        let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
+        let candidates = &self.tree_index.get_leaf_candidates()[positions.clone()];
+        [self.sparsity.sum_weights(positions), sum_words(bytemuck::cast_slice(candidates))]
+    }
+
+    /// Follows the last read of the challenges.
+    fn verify_checksums(&self, [weight_sum, candidate_sum]: [u64; 2]) -> Result<(), Error> {
+        let mut ranges = self.ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));
+        if !self.sparsity.is_intact(weight_sum) || !ranges.all(|run| run[0].is_intact()) {
+            return Err(Error::DamagedMemory("a challenge"));
+        }
+        (candidate_sum == self.tree_index.leaf_checksum).then_some(()).ok_or(Error::DamagedMemory("the tree index"))
+    }
+
     /// Returns the length of each run of groups with one challenge, and its secrets unless it has no limits.
     fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
         let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
         let create_leaf = |(position, secret): (usize, _)| {
-            (create_leaf_entry(position - chunk.first_leaf, self.leaf_candidates[position]), secret)
+            (create_leaf_entry(position - chunk.first_leaf, self.tree_index.get_leaf_candidates()[position]), secret)
         };
         let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
             first_buckets: challenge.list_first_buckets(positions.clone()),

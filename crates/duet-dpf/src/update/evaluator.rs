@@ -88,10 +88,11 @@ impl Evaluator {
     /// Up to 4 keys share a vector, so a batch costs as much as the next multiple of 4.
     ///
     /// # Errors
-    /// [`Error::DamagedKey`] if a key has changed in memory since it was decoded. The caller must then discard
+    /// [`Error::DamagedKey`] or [`Error::DamagedMemory`] if an input has changed in memory. The caller must then discard
     /// `accumulator`: the other operator could reproduce the error, and would learn where it does not cancel.
     pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) -> Result<(), Error> {
         self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
+        accumulator.get_layout().verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         for keys in keys.chunks(UPDATE_BATCH_SIZE) {
             let (groups, chunks) = (keys.chunks(format.get_key_count()).collect(), accumulator.split_chunks());
@@ -120,6 +121,7 @@ impl Evaluator {
             self.assert_row_count("range challenge", range_challenge.get_row_count());
         }
         let layout = self.select_check_layout(accumulator.as_deref());
+        layout.verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         let mut order = Vec::from_iter(0..keys.len());
         order.sort_by_key(|&index| std::ptr::from_ref(keys[index].1));
@@ -127,14 +129,14 @@ impl Evaluator {
         let groups: Vec<(Vec<&UpdateKey>, &RangeChallenge)> = (runs.flat_map(|run| run.chunks(format.get_key_count())))
             .map(|group| (group.iter().map(|&index| keys[index].0).collect(), keys[group[0]].1))
             .collect();
-        let leaf_candidates = self.get_tree_index().get_leaf_candidates();
+        let tree_index = self.get_tree_index();
         let check_batch = |groups: &[(Vec<&UpdateKey>, &RangeChallenge)]| {
             let (groups, ranges) = groups.iter().map(|(keys, challenge)| (keys.as_slice(), *challenge)).unzip();
             let (chunks, sign) = match &mut accumulator {
                 Some(accumulator) => (accumulator.split_chunks(), Some(Sign::Plus)),
                 None => (layout.chunks.iter().map(|chunk| (chunk, &mut [][..])).collect(), None),
             };
-            let challenges = BatchChallenges { sparsity: challenge, ranges, leaf_candidates };
+            let challenges = BatchChallenges { sparsity: challenge, ranges, tree_index };
             Batch { backend, format, buffers, groups, chunks, sign }.check_keys(&challenges)
         };
         let states = groups.chunks(UPDATE_BATCH_SIZE / format.get_key_count()).map(check_batch);
@@ -178,5 +180,70 @@ impl Evaluator {
 impl fmt::Debug for Evaluator {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Evaluator").field("catalog", &self.catalog).field("backend", &self.backend).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha8Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::{CheckedRows, Party, RangeLimits, generate_update};
+
+    /// The inputs of a check other than the key. The catalog has several chunks, and an odd number of rows.
+    struct Inputs {
+        evaluator: Evaluator,
+        layout: Layout,
+        sparsity: Challenge,
+        range: RangeChallenge,
+    }
+
+    /// Runs a check after `damage` has flipped a bit with the function that it receives.
+    fn check_after_damage(seed: u64, damage: impl Fn(&mut Inputs, &mut dyn FnMut(&mut [u8]))) -> Option<Error> {
+        let (catalog, rng) = (Catalog::new(5001, [1; 32]).unwrap(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let shares = generate_update(&catalog, &[], rng).unwrap().0;
+        let key = UpdateKey::decode(&catalog, Party::Helper, &shares.public_share, &shares.helper_share).unwrap();
+        let limits = RangeLimits { embedding_norm: 56, bias: 31, count: 1, activity: 1 };
+        let checked_rows = CheckedRows::Sampled { public_rows: vec![17, 4000] };
+        let range = RangeChallenge::new(&catalog, &rng.random(), Some(limits), &checked_rows);
+        let evaluator = Evaluator::new(catalog, Backend::detect());
+        let layout = evaluator.create_layout(vec![Some(Width::Bits8); 5001]);
+        let mut inputs = Inputs { sparsity: evaluator.prepare_challenge(&rng.random()), evaluator, layout, range };
+        damage(&mut inputs, &mut |bytes| bytes[rng.random_range(0..bytes.len())] ^= 1);
+        let Inputs { evaluator, layout, sparsity, range } = inputs;
+        let mut accumulator = Accumulator::new(layout.into()).unwrap();
+        evaluator.check_keys(&sparsity, &[(&key, &range)], Some(&mut accumulator)).err()
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_challenge_yields_no_message() {
+        assert_eq!(check_after_damage(0, |_, _| {}), None);
+        for seed in 0..10 {
+            let index = seed as usize;
+            let errors = [
+                check_after_damage(seed, |inputs, flip_bit| flip_bit(inputs.range.list_arrays_mut()[index % 5])),
+                check_after_damage(seed, |inputs, flip_bit| flip_bit(inputs.sparsity.list_arrays_mut()[index % 2])),
+            ];
+            assert_eq!(errors, [const { Some(Error::DamagedMemory("a challenge")) }; 2], "seed={seed}");
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_layout_or_in_its_source_yields_no_message() {
+        let error = check_after_damage(0, |inputs, _| {
+            bytemuck::bytes_of_mut(&mut inputs.layout.chunks[1].leaves[0][7])[0] ^= 16;
+        });
+        assert_eq!(error, Some(Error::DamagedMemory("a layout")));
+        for level in 0..4 {
+            let error = check_after_damage(level as u64, |Inputs { evaluator, layout, .. }, flip_bit| {
+                flip_bit(evaluator.tree_index.get_mut().unwrap().get_level_mut(level));
+                // A pass reads only the last level.
+                if level < 3 {
+                    *layout = evaluator.create_layout(layout.get_widths().to_vec());
+                }
+            });
+            assert_eq!(error, Some(Error::DamagedMemory("the tree index")), "level={level}");
+        }
     }
 }

@@ -4,10 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::kernels::{Chunk, GroupFormat, Location, MAX_SUBTREE_LEAVES, SubtreePlanner, TILE_LEAVES, pad_entries};
+use crate::memory_checksum::{sum_parts, sum_words};
 use crate::memory_pool::MemoryPool;
 use crate::slots::Candidates;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
-use crate::{Catalog, TILE_ROWS, Width, count_total_bytes};
+use crate::{Catalog, Error, TILE_ROWS, Width, count_total_bytes};
 
 /// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
 const MAX_CHUNK_BYTES: usize = 320 << 10;
@@ -20,6 +21,8 @@ pub struct Layout {
     /// By row. Those of rows without a width are arbitrary.
     pub(super) locations: Vec<Location>,
     pub(super) selects_every_row: bool,
+    /// Whether the [`TreeIndex`] matched its checksum after the chunks were planned.
+    has_intact_source: bool,
     pub(super) memory_pool: Arc<MemoryPool>,
 }
 
@@ -28,6 +31,10 @@ pub(super) struct TreeIndex {
     positions: Vec<u32>,
     /// For each level and node.
     candidates: Vec<Vec<Candidates>>,
+    /// Of the other fields.
+    checksum: u64,
+    /// Of the candidates of the leaves, which every check reads.
+    pub(super) leaf_checksum: u64,
 }
 
 impl Layout {
@@ -57,12 +64,17 @@ impl Layout {
             None => Location::default(),
         };
         let locations = index.positions.iter().zip(&widths).map(locate_row).collect();
-        Self { selects_every_row, widths, chunks, locations, memory_pool }
+        let has_intact_source = index.compute_checksum() == index.checksum;
+        Self { selects_every_row, has_intact_source, widths, chunks, locations, memory_pool }
     }
 
     /// Returns the width of each row of the catalog. A row with `None` is not evaluated.
     pub fn get_widths(&self) -> &[Option<Width>] {
         &self.widths
+    }
+
+    pub(super) fn verify_source(&self) -> Result<(), Error> {
+        self.has_intact_source.then_some(()).ok_or(Error::DamagedMemory("the tree index"))
     }
 
     /// Returns the size of an accumulator.
@@ -89,7 +101,20 @@ impl TreeIndex {
         let leaves = Vec::from_iter(0..catalog.row_count());
         let leaves = leaves.chunks(TILE_ROWS).flat_map(|leaves| catalog.get_payload_hash().hash_leaves(leaves));
         let candidates = (0..shape.level_count() - 1).map(hash_level).chain([leaves.collect()]).collect();
-        Self { positions: order.list_all_positions(), candidates }
+        let index = Self { positions: order.list_all_positions(), candidates, checksum: 0, leaf_checksum: 0 };
+        let leaf_checksum = sum_words(bytemuck::cast_slice(index.get_leaf_candidates()));
+        Self { checksum: index.compute_checksum(), leaf_checksum, ..index }
+    }
+
+    fn compute_checksum(&self) -> u64 {
+        let candidates = self.candidates.iter().map(|level| bytemuck::cast_slice(level));
+        sum_parts(candidates.chain([bytemuck::cast_slice(&self.positions)]))
+    }
+
+    /// Returns the candidates of `level`, so that a test can simulate a hardware error.
+    #[cfg(test)]
+    pub(super) fn get_level_mut(&mut self, level: usize) -> &mut [u8] {
+        bytemuck::cast_slice_mut(&mut self.candidates[level])
     }
 }
 
@@ -125,6 +150,8 @@ impl ChunkBuilder<'_> {
         let pair_masks =
             Width::ALL.map(|width| ((1 << (width as usize * PLANE_BLOCKS / 2)) - 1) | 1 << (HEAD_BLOCK / 2));
         let subtree = self.planner.plan_subtree(leaves, entries_by_width.iter().zip(pair_masks));
-        Chunk { first_leaf: leaves[0] as usize, subtree, leaves: entries_by_width, leaf_count: leaves.len() }
+        let (first_leaf, leaf_count) = (leaves[0] as usize, leaves.len());
+        let chunk = Chunk { first_leaf, subtree, leaves: entries_by_width, leaf_count, checksum: 0 };
+        Chunk { checksum: chunk.compute_checksum(), ..chunk }
     }
 }

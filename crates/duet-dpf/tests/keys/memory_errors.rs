@@ -1,12 +1,12 @@
 //! A key that has changed in memory is detected before any result of it leaves its machine.
 
 use duet_dpf::{
-    CheckedRows, Error, KeyShares, LANE_COUNT, RangeChallenge, Row, RowTotal, Sign, Verdict, generate_session,
-    generate_update, verify_update,
+    CheckState, CheckedRows, Error, KeyShares, LANE_COUNT, RangeChallenge, Row, RowTotal, Sign, Verdict,
+    generate_session, generate_update, verify_update,
 };
 use rand::RngExt;
 
-use crate::range::{LIMITS, decide_verdict};
+use crate::range::{LIMITS, decide_verdict, start_checks};
 use crate::support::{Fixture, PARTIES, create_accumulator};
 
 #[test]
@@ -89,6 +89,39 @@ fn a_memory_error_at_an_operator_does_not_show_a_row_to_the_other() {
             key.as_bytes_mut()[offset] ^= 4;
         }
     }
+}
+
+#[test]
+fn a_flipped_bit_in_the_state_of_a_check_fails_its_checksum() {
+    let mut fixture = Fixture::new(500);
+    let (evaluator, (shares, _)) = (fixture.build_fastest_evaluator(), generate_honest_update(&mut fixture));
+    let challenge = RangeChallenge::new(&fixture.catalog, &[1; 32], Some(LIMITS), &CheckedRows::All);
+    for state in start_checks(&mut fixture, &evaluator, &challenge, &shares) {
+        assert_eq!(state.verify_checksum(), Ok(()));
+        let mut bytes = borsh::to_vec(&state).unwrap();
+        for offset in (0..200).chain((200..bytes.len()).step_by(97)).chain([bytes.len() - 1]) {
+            bytes[offset] ^= 1;
+            let is_detected =
+                borsh::from_slice(&bytes).map_or(true, |state: CheckState| state.verify_checksum().is_err());
+            assert!(is_detected, "offset={offset}");
+            bytes[offset] ^= 1;
+        }
+    }
+}
+
+/// No checksum detects this error. Under the same pads, the two answers would show the leader's quotients to a search.
+#[test]
+fn the_answers_before_and_after_an_error_in_the_leaders_arithmetic_share_no_pad() {
+    let mut fixture = Fixture::new(500);
+    let (evaluator, (mut shares, _)) = (fixture.build_fastest_evaluator(), generate_honest_update(&mut fixture));
+    let challenge = RangeChallenge::new(&fixture.catalog, &[1; 32], Some(LIMITS), &CheckedRows::All);
+    let [leader, helper] = start_checks(&mut fixture, &evaluator, &challenge, &shares);
+    shares.public_share.rchunks_mut(280).take(20).for_each(|payload| payload[271] ^= 4);
+    let [faulty_leader, _] = start_checks(&mut fixture, &evaluator, &challenge, &shares);
+    let [first, second] = [leader, faulty_leader]
+        .map(|state| borsh::to_vec(&state.answer_choices(&helper.create_choices()).unwrap()).unwrap());
+    let equal_word_count = first.chunks(4).zip(second.chunks(4)).filter(|(first, second)| first == second).count();
+    assert_eq!(equal_word_count, 1, "only the length may be equal");
 }
 
 fn generate_honest_update(fixture: &mut Fixture) -> (KeyShares, Vec<(u32, Row)>) {

@@ -194,7 +194,7 @@ fn different_challenges_and_truncated_messages_give_no_pass() {
         leader.answer_choices(&empty_choices).unwrap_err().to_string(),
         "the choice list has 0 bytes, expected 300"
     );
-    assert!(!helper.verify_answer(&borsh::from_slice(&[0; 8]).unwrap()));
+    assert!(!helper.verify_answer(&borsh::from_slice(&[0; 24]).unwrap()));
     let [leader, helper]: [CheckState; 2] = borsh::from_slice(&borsh::to_vec(&[leader, helper]).unwrap()).unwrap();
     let answer = leader.answer_choices(&helper.create_choices()).unwrap();
     assert!(helper.verify_answer(&answer));
@@ -220,7 +220,7 @@ fn a_helper_that_changes_its_choices_tests_one_guess_and_gets_unrelated_answers(
     for deviations in [[1, 1], [1, -1], [-1, 1], [-1, -1]] {
         let choices = helper.create_choices(&[(600, deviations[0]), (900, deviations[1])]);
         let answer = answer_choices(&choices);
-        assert!(answer.chunks(4).zip(honest_answer.chunks(4)).skip(1).all(|(word, honest_word)| word != honest_word));
+        assert!(answer.chunks(4).zip(honest_answer.chunks(4)).skip(5).all(|(word, honest_word)| word != honest_word));
         for guesses in (-4..=4).flat_map(|first| (-4..=4).map(move |second| [first, second])) {
             let is_match = helper.compare_tags(&choices, &answer, &[(600, guesses[0]), (900, guesses[1])]) == 0;
             assert!(!is_match || guesses == deviations, "deviations={deviations:?} guesses={guesses:?}");
@@ -242,7 +242,7 @@ fn create_row(row: u32, lanes: std::ops::Range<usize>, value: i32) -> (u32, Row)
     (row, std::array::from_fn(|lane| if lanes.contains(&lane) { value } else { 0 }))
 }
 
-fn start_checks(
+pub fn start_checks(
     fixture: &mut Fixture,
     evaluator: &Evaluator,
     challenge: &RangeChallenge,

@@ -11,6 +11,7 @@ use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States,
 use super::vector::run_step;
 use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
+use crate::memory_checksum::sum_parts;
 use crate::prg::Block;
 use crate::slots::Candidates;
 use crate::update::LEAF_BLOCKS;
@@ -27,9 +28,16 @@ pub(crate) struct Chunk {
     pub(crate) leaves: [Vec<Entry>; 3],
     /// Without the padding.
     pub(crate) leaf_count: usize,
+    /// The result of [`Self::compute_checksum`] when the chunk was planned.
+    pub(crate) checksum: u64,
 }
 
 impl Chunk {
+    pub(crate) fn compute_checksum(&self) -> u64 {
+        let entries = self.subtree.levels.iter().chain(&self.leaves).map(|entries| bytemuck::cast_slice(entries));
+        sum_parts(entries.chain([bytemuck::bytes_of(&[self.first_leaf, self.leaf_count])]))
+    }
+
     /// Returns the size of the chunk's totals.
     pub(crate) fn count_bytes(&self) -> usize {
         Width::ALL.iter().zip(&self.leaves).map(|(width, leaves)| leaves.len() * width.get_total_bytes()).sum()

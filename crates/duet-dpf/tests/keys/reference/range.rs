@@ -15,6 +15,7 @@ pub struct RangeReference {
     zero_tag: u32,
     /// Each quotient with its modulus.
     quotients: Vec<(u64, u64)>,
+    transfer_seed: Vec<u8>,
     transfer_cipher: Aes128,
     dealt_keys: Vec<u8>,
 }
@@ -94,6 +95,7 @@ impl Reference {
             zero_tag: bytemuck::pod_read_unaligned(&zero_tag),
             quotients: projections.into_iter().enumerate().map(compute_quotient).collect(),
             transfer_cipher: Aes128::new_from_slice(&transfer_seed).unwrap(),
+            transfer_seed,
             dealt_keys: secret_share[16..].to_vec(),
         }
     }
@@ -113,7 +115,12 @@ impl RangeReference {
 
     /// Returns the leader's encoded message.
     pub fn answer_choices(&self, choices: &[u8]) -> Vec<u8> {
-        let (hash, mut answer, mut tag) = (self.create_hash(choices), vec![PROJECTION_COUNT as u32], self.zero_tag);
+        let quotients =
+            Vec::from_iter(self.quotients.iter().flat_map(|&(quotient, _)| (quotient as u32).to_le_bytes()));
+        let salt_input = [&self.transfer_seed[..], &self.zero_tag.to_le_bytes(), &quotients].concat();
+        let salt = derive_bytes("v3 answer salt", &salt_input, 16);
+        let (hash, mut answer, mut tag) =
+            (self.create_hash(choices, &salt), vec![PROJECTION_COUNT as u32], self.zero_tag);
         for (index, &(quotient, modulus)) in self.quotients.iter().enumerate() {
             let get_key = |key: u64| read_integer(&self.transfer_cipher, 0, 4 * index + key as usize, 8);
             let shift = u64::from(choices[20 + index / 4] >> (2 * (index % 4)) & 3);
@@ -126,12 +133,13 @@ impl RangeReference {
             tag ^= messages[0];
         }
         answer.push(tag);
-        bytemuck::cast_slice(&answer).to_vec()
+        [&salt[..], bytemuck::cast_slice(&answer)].concat()
     }
 
     /// Returns the XOR of the leader's tag and of the helper's, if the helper adds `guesses` to its quotients.
     pub fn compare_tags(&self, choices: &[u8], answer: &[u8], guesses: &[(usize, i64)]) -> u32 {
-        let (hash, words) = (self.create_hash(choices), bytemuck::pod_collect_to_vec::<_, u32>(&answer[4..]));
+        let (hash, words) =
+            (self.create_hash(choices, &answer[..16]), bytemuck::pod_collect_to_vec::<_, u32>(&answer[20..]));
         (0..PROJECTION_COUNT).fold(self.zero_tag ^ words[2 * PROJECTION_COUNT], |tag, index| {
             let quotient = self.get_quotient(index, guesses);
             let ciphertext = [0, words[2 * index], words[2 * index + 1]][quotient as usize % 3];
@@ -146,8 +154,8 @@ impl RangeReference {
         (quotient as i64 + deviation).rem_euclid(modulus as i64) as u64
     }
 
-    fn create_hash(&self, choices: &[u8]) -> impl Fn(u128, usize, u64) -> u32 {
-        let cipher = derive_cipher("v3 comparison key", &[&self.upload_secret, &choices[20..]].concat());
+    fn create_hash(&self, choices: &[u8], salt: &[u8]) -> impl Fn(u128, usize, u64) -> u32 + use<> {
+        let cipher = derive_cipher("v3 comparison key", &[&self.upload_secret, &choices[20..], salt].concat());
         move |domain, index, value| {
             encrypt(&cipher, (domain << 96) + ((index as u128) << 64) + u128::from(value)) as u32
         }
