@@ -16,8 +16,11 @@ With the connections between the operators lost it was 6.8 s, against 10.2 s.
 
 **Cost.** An idle connection carries a ping every 2 s instead of every 10 s. The effect on a large cluster was not measured. A congested link can get further connections.
 
-**Still open.** A call that is sent on a lost bulk connection within the first 4 s fails only 10 s after the loss, unless a link check finds another route.
-Silence alone does not tell such a connection from a congested one.
+**Calls in progress.** A call on a lost bulk connection still failed only after 10 s, because silence did not tell such a connection from a congested one: a ping waits
+behind megabytes in the socket's buffers, and only a whole frame of 256 KiB counted as an answer. Now every byte counts, and the receiver of a large message sends a pong each
+second while its bytes arrive. Silence then means that nothing moves, so both kinds of connection have one timeout, of 7 s. Shortening the timeout alone would have closed
+working connections below about 5 Mbit/s with 4 MB buffered, by calculation.
 
 **Test.** `connections_that_are_lost_together_are_replaced_together`, `congested_connection_keeps_its_calls_when_it_is_replaced` and
-`congested_connection_takes_new_calls_if_its_replacement_is_refused`. `a_call_in_progress_on_a_lost_bulk_connection_ends_in_time_for_its_round` is expected to fail.
+`congested_connection_takes_new_calls_if_its_replacement_is_refused`. For calls in progress, `a_call_in_progress_on_a_lost_bulk_connection_ends_in_time_for_its_round` and
+`a_frame_that_arrives_slowly_is_confirmed_and_fails_only_when_its_bytes_stop`.

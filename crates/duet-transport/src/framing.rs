@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use duet_io::MAX_PREALLOCATION_BYTES;
@@ -20,7 +20,7 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::Notify,
     task::yield_now,
-    time::timeout,
+    time::{Instant, timeout_at},
 };
 
 use crate::budget::BodyBuffer;
@@ -29,6 +29,10 @@ use crate::budget::BodyBuffer;
 const FRAME_BYTES: usize = 256 << 10;
 /// The limit of the TLS send buffer, with which the frames of one write take one system call.
 pub(crate) const SEND_BUFFER_BYTES: usize = 3 * FRAME_BYTES;
+
+/// While large messages arrive, their sender gets a pong this often. Its own pings wait behind the socket's buffers.
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
+const LARGE_MESSAGE_BYTES: usize = 16 << 10;
 
 /// The chunks of an outgoing message.
 pub(crate) type Body = VecDeque<Bytes>;
@@ -148,7 +152,7 @@ impl SendQueue {
     }
 }
 
-/// When a silent connection is tested, and when it then fails.
+/// When a connection without incoming bytes is tested, and when it then fails.
 pub(crate) struct KeepAlive {
     pub(crate) ping_interval: Duration,
     pub(crate) ping_timeout: Duration,
@@ -161,6 +165,8 @@ pub(crate) struct FrameReader<'a, S> {
     keep_alive: KeepAlive,
     /// The incomplete messages, by call ID.
     messages: HashMap<u64, PartialMessage>,
+    /// When the arrival of a large message was last confirmed.
+    receipt_time: Instant,
 }
 
 struct PartialMessage {
@@ -172,7 +178,7 @@ struct PartialMessage {
 
 impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
     pub(crate) fn new(stream: S, queue: &'a SendQueue, keep_alive: KeepAlive) -> Self {
-        Self { stream, queue, keep_alive, messages: HashMap::new() }
+        Self { stream, queue, keep_alive, messages: HashMap::new(), receipt_time: Instant::now() }
     }
 
     pub(crate) fn count_partial_messages(&self) -> usize {
@@ -184,25 +190,36 @@ impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
     pub(crate) async fn read_frame(
         &mut self,
         accept: impl FnOnce(&Header) -> Option<BodyBuffer>,
-        report_late_ping: impl FnOnce(),
+        report_late_ping: impl Fn(),
     ) -> Result<Option<(Header, Bytes)>> {
         let (queue, &KeepAlive { ping_interval, ping_timeout }) = (self.queue, &self.keep_alive);
-        let mut read = pin!(self.read_without_timeout(accept));
-        if let Ok(result) = timeout(ping_interval, &mut read).await {
-            return result;
+        let arrival_time = Mutex::new(Instant::now());
+        let mut read = pin!(self.read_without_timeout(accept, &arrival_time));
+        let (mut silence_time, mut timeout_count) = (*arrival_time.lock(), 0);
+        loop {
+            let silence = [ping_interval, 2 * ping_interval, ping_interval + ping_timeout][timeout_count];
+            if let Ok(result) = timeout_at(silence_time + silence, &mut read).await {
+                return result;
+            }
+            let last_arrival_time = *arrival_time.lock();
+            if last_arrival_time > silence_time {
+                (silence_time, timeout_count) = (last_arrival_time, 0);
+                continue;
+            }
+            match timeout_count {
+                0 => queue.push_message(0, Kind::Ping, Body::new()),
+                1 => report_late_ping(),
+                _ => bail!("a ping timed out after {ping_timeout:?}"),
+            }
+            // After a pause of this process, the other end still gets the whole time to answer.
+            (silence_time, timeout_count) = (silence_time.max(Instant::now() - silence), timeout_count + 1);
         }
-        queue.push_message(0, Kind::Ping, Body::new());
-        if let Ok(result) = timeout(ping_interval, &mut read).await {
-            return result;
-        }
-        report_late_ping();
-        let result = timeout(ping_timeout.saturating_sub(ping_interval), read).await;
-        result.ok().with_context(|| format!("a ping timed out after {ping_timeout:?}"))?
     }
 
     async fn read_without_timeout(
         &mut self,
         accept: impl FnOnce(&Header) -> Option<BodyBuffer>,
+        arrival_time: &Mutex<Instant>,
     ) -> Result<Option<(Header, Bytes)>> {
         let header =
             &mut [0; u8::MAX as usize][..self.stream.read_u8().await.context("the connection is closed")?.into()];
@@ -233,6 +250,12 @@ impl<'a, S: AsyncRead + Unpin> FrameReader<'a, S> {
             let length = self.stream.read_buf(&mut body.limit(missing_bytes)).await?;
             ensure!(length > 0, "the connection is closed");
             missing_bytes -= length;
+            let now = Instant::now();
+            *arrival_time.lock() = now;
+            if message.header.size_bytes >= LARGE_MESSAGE_BYTES && now >= self.receipt_time + RECEIPT_INTERVAL {
+                self.receipt_time = now;
+                self.queue.push_message(0, Kind::Pong, Body::new());
+            }
         }
         if message.received_bytes < message.header.size_bytes {
             self.messages.insert(message.header.call_id, message);
@@ -249,7 +272,8 @@ mod tests {
 
     use super::*;
 
-    const KEEP_ALIVE: KeepAlive = KeepAlive { ping_interval: Duration::MAX, ping_timeout: Duration::MAX };
+    const KEEP_ALIVE: KeepAlive =
+        KeepAlive { ping_interval: Duration::from_secs(2), ping_timeout: Duration::from_secs(5) };
 
     fn take_stream(queue: &SendQueue) -> Vec<u8> {
         std::iter::repeat_with(|| queue.take_frames().concat())
@@ -298,6 +322,23 @@ mod tests {
             .await;
         assert_eq!(message.unwrap(), None);
         assert_eq!(Header::try_from_slice(&take_stream(&answers)[1..]).unwrap().kind, Kind::Pong);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_that_arrives_slowly_is_confirmed_and_fails_only_when_its_bytes_stop() {
+        let (queue, answers, (mut output, input)) =
+            (SendQueue::default(), SendQueue::default(), tokio::io::duplex(FRAME_BYTES));
+        queue.push_message(1, Kind::Response, [vec![0; FRAME_BYTES].into()].into());
+        let write_slowly = async {
+            for chunk in take_stream(&queue).chunks(1000).take(20) {
+                tokio::time::sleep(RECEIPT_INTERVAL).await;
+                output.write_all(chunk).await.unwrap();
+            }
+        };
+        let (mut reader, start_time) = (FrameReader::new(input, &answers, KEEP_ALIVE), Instant::now());
+        let (result, ()) = tokio::join!(reader.read_frame(|_| Some(BodyBuffer::default()), || ()), write_slowly);
+        assert!(result.unwrap_err().to_string().contains("a ping timed out"));
+        assert_eq!((start_time.elapsed().as_secs(), answers.count_messages()), (20 + 7, 20 + 1));
     }
 
     #[tokio::test]

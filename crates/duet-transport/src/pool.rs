@@ -32,13 +32,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// While calls wait, a parallel attempt starts this often, so that an attempt whose packets were dropped does not
 /// delay recovery.
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
-/// The client sends a ping after this long without a frame from the server. It does so on idle connections too, so that
+/// The client sends a ping after this long without a byte from the server. It does so on idle connections too, so that
 /// the timeouts of connections that are lost together run concurrently. After twice this, new calls open a new connection.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 /// An unanswered ping closes the connection, so a dead server is detected in 7 s.
-const CONTROL_PING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A ping on a bulk connection may wait behind megabytes in the socket buffers, so detection takes 10 s.
-const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An unused connection closes after one to two times this. It exceeds the interval between rounds.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 /// Beyond this many destinations the least recently used connection closes, after its last call in progress. A round
@@ -173,8 +171,7 @@ impl Pool {
         // bytes show that it has accepted it.
         stream.fill_buf().await.inspect_err(record_error).context("TLS handshake failed")?;
         let hello = encode_shared(&(self.tls.get_affiliation(), &destination.address))?;
-        let ping_timeout = if destination.is_bulk { BULK_PING_TIMEOUT } else { CONTROL_PING_TIMEOUT };
-        let keep_alive = KeepAlive { ping_interval: PING_INTERVAL, ping_timeout };
+        let keep_alive = KeepAlive { ping_interval: PING_INTERVAL, ping_timeout: PING_TIMEOUT };
         let limit_bytes = get_size_limit_bytes(destination.is_bulk);
         let revocation = self.tls.wait_for_revocation(stream.get_ref().1.peer_certificates().unwrap_or_default());
         Ok((Arc::new(Channel::start(stream, hello, keep_alive, limit_bytes, revocation)), target))

@@ -21,9 +21,9 @@ use crate::topology::{NodeId, draw_duration, get_other_party};
 use crate::trace;
 use crate::world::MAX_STEP_MS;
 
-/// The limits of the real connection pool: for a handshake, and for the pings of a control and of a bulk connection.
+/// The limits of the real connection pool: for a handshake, and for the pings of a connection.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
-const PING_TIMEOUTS: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(10)];
+const PING_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// The longest delay of a message on a working link.
 pub const MAX_DELAY_MS: u64 = 4000;
@@ -180,7 +180,7 @@ impl Network {
         let has_exited = node.process.is_none() || node.start_count != start_count;
         if is_in_contact {
             call.contact_time = now;
-        } else if now >= call.contact_time + PING_TIMEOUTS[usize::from(call.connection.is_bulk)] {
+        } else if now >= call.contact_time + PING_TIMEOUT {
             self.connections.remove(&call.connection);
             return create_error("the connection's ping timed out");
         }

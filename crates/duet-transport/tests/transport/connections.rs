@@ -192,23 +192,17 @@ async fn congested_connection_takes_new_calls_if_its_replacement_is_refused() {
     assert_eq!(tokio::join!(call_bulk(), resume_after_refusal).0, Ok(vec![1]));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// A round that needs this call must repeat it and be published within 10 s.
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the call waits for the ping timeout")]
-    async fn a_call_in_progress_on_a_lost_bulk_connection_ends_in_time_for_its_round() {
-        let proxy = Proxy::start(None);
-        let call_bulk = || proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
-        let _sockets = tokio::join!(call_bulk(), proxy.forward_next()).1.stall().await;
-        let forward_replacement = async { (proxy.forward_next().await, std::future::pending::<()>().await) };
-        tokio::select! {
-            result = tokio::time::timeout(Duration::from_secs(8), call_bulk()) => {
-                assert!(result.is_ok(), "the call waits for the ping timeout");
-            }
-            _ = forward_replacement => unreachable!(),
+/// A round that needs this call must repeat it and be published within 10 s.
+#[tokio::test]
+async fn a_call_in_progress_on_a_lost_bulk_connection_ends_in_time_for_its_round() {
+    let proxy = Proxy::start(None);
+    let call_bulk = || proxy.client.call(Side::Own, &proxy.address, BulkEcho(vec![1]), TIMEOUT);
+    let _sockets = tokio::join!(call_bulk(), proxy.forward_next()).1.stall().await;
+    let forward_replacement = async { (proxy.forward_next().await, std::future::pending::<()>().await) };
+    tokio::select! {
+        result = tokio::time::timeout(Duration::from_secs(8), call_bulk()) => {
+            assert!(result.is_ok(), "the call waits for the ping timeout");
         }
+        _ = forward_replacement => unreachable!(),
     }
 }

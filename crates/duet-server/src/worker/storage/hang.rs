@@ -1,75 +1,82 @@
 //! Keeps other nodes from waiting for a disk whose reads hang.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::timer::OperationTimer;
 
-/// A disk counts as hung while a read is this old, and none has ended for as long.
+/// A disk counts as hung while a read is this old, and the device has answered none for as long.
 const HANG_DURATION: Duration = Duration::from_secs(10);
-/// The wait for a read from a hung disk, which the page cache may still answer.
+/// The wait for a read from a hung disk. One that ends in this time may come from the page cache.
 const HUNG_READ_TIMEOUT: Duration = Duration::from_millis(100);
-const HANG_ERROR: &str = "this worker's disk hangs";
 
 #[derive(Default)]
 pub(super) struct HangDetector {
     timer: OperationTimer,
+    /// When a read last ended that cannot have come from the page cache.
     end_time: Mutex<Option<Instant>>,
-    trial_time: Mutex<Option<Instant>>,
+    /// Held by the read that is tried while the disk hangs.
+    trial_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl HangDetector {
     pub(super) async fn watch_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let start_time = Instant::now();
         let output = self.timer.watch(read).await;
-        *self.end_time.lock() = Some(Instant::now());
+        if start_time.elapsed() >= HUNG_READ_TIMEOUT {
+            *self.end_time.lock() = Some(Instant::now());
+        }
         output
     }
 
-    /// Runs another node's `read`, unless the disk hangs. Each read that hangs keeps a thread, so only one in
-    /// [`HANG_DURATION`] is then started. It outlasts this call, so that its end shows that the disk works.
+    /// Runs another node's `read`, but only for [`HUNG_READ_TIMEOUT`] if the disk hangs. Each read that hangs keeps a thread,
+    /// so the next then starts after its end or after [`HANG_DURATION`]. Its end shows that the disk works.
     pub(super) async fn serve_read<T: Send + 'static>(
         &self,
         read: impl Future<Output = T> + Send + 'static,
     ) -> Result<T> {
-        if self.is_hung() {
-            if self.admit_trial() {
-                return Ok(timeout(HUNG_READ_TIMEOUT, tokio::spawn(read)).await.ok().context(HANG_ERROR)??);
-            }
-            sleep(HUNG_READ_TIMEOUT).await;
-            ensure!(!self.is_hung(), HANG_ERROR);
+        if !self.is_hung() {
+            return Ok(read.await);
         }
-        Ok(read.await)
+        let try_read = async {
+            let guard = self.trial_lock.clone().lock_owned().await;
+            let mut task = tokio::spawn(read);
+            let wait_for_trial = async move {
+                let _guard = guard;
+                timeout(HANG_DURATION, &mut task).await.ok()?.ok()
+            };
+            tokio::spawn(wait_for_trial).await.ok()?
+        };
+        timeout(HUNG_READ_TIMEOUT, try_read).await.ok().flatten().context("this worker's disk hangs")
     }
 
     fn is_hung(&self) -> bool {
-        self.timer.get_duration() >= HANG_DURATION && is_expired(*self.end_time.lock())
+        self.timer.get_duration() >= HANG_DURATION
+            && self.end_time.lock().is_none_or(|time| time.elapsed() >= HANG_DURATION)
     }
-
-    fn admit_trial(&self) -> bool {
-        let mut trial_time = self.trial_time.lock();
-        let is_due = is_expired(*trial_time);
-        if is_due {
-            *trial_time = Some(Instant::now());
-        }
-        is_due
-    }
-}
-
-fn is_expired(time: Option<Instant>) -> bool {
-    time.is_none_or(|time| time.elapsed() >= HANG_DURATION)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use tokio::time::sleep;
 
     use super::*;
 
     async fn read_file(detector: Arc<HangDetector>, seconds: u64) {
         detector.watch_read(sleep(Duration::from_secs(seconds))).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_disk_stays_readable_even_if_one_file_hangs() {
+        let detector = Arc::<HangDetector>::default();
+        tokio::spawn(read_file(detector.clone(), 3600));
+        sleep(2 * HANG_DURATION).await;
+        let reads = (0..30).map(|_| detector.serve_read(read_file(detector.clone(), 0)));
+        futures::future::try_join_all(reads).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -87,19 +94,13 @@ mod tests {
         }
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[tokio::test(start_paused = true)]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "the caller waits for a hung disk")]
-        async fn a_cached_read_does_not_hide_a_hung_disk() {
-            let detector = Arc::<HangDetector>::default();
-            tokio::spawn(read_file(detector.clone(), 3600));
-            sleep(2 * HANG_DURATION).await;
-            detector.serve_read(read_file(detector.clone(), 0)).await.unwrap();
-            let result = timeout(10 * HUNG_READ_TIMEOUT, detector.serve_read(read_file(detector.clone(), 3600))).await;
-            assert!(result.is_ok(), "the caller waits for a hung disk");
-        }
+    #[tokio::test(start_paused = true)]
+    async fn a_cached_read_does_not_hide_a_hung_disk() {
+        let detector = Arc::<HangDetector>::default();
+        tokio::spawn(read_file(detector.clone(), 3600));
+        sleep(2 * HANG_DURATION).await;
+        detector.serve_read(read_file(detector.clone(), 0)).await.unwrap();
+        let result = timeout(10 * HUNG_READ_TIMEOUT, detector.serve_read(read_file(detector.clone(), 3600))).await;
+        assert!(result.is_ok(), "the caller waits for a hung disk");
     }
 }
