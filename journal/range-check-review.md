@@ -10,7 +10,7 @@ the attack of finding 1 as a test. All other attacks and their costs are derived
 | 1 | High | An operator that deviates learns chosen bits of an honest upload, in the differential-privacy mode too. | Open, with an expected failure |
 | 2 | High | The helper alone could make a phone send the rows of a listed upload again. | Fixed |
 | 3 | Medium | Two large values that cancel stayed in checked rows without a report. | Now reported; the values stay until a restore |
-| 4 | Medium | The response time of a deferred device is an unlimited oracle on the secrets. | Open |
+| 4 | Medium | The response time of a deferred device is an unlimited oracle on the secrets. | Fixed |
 | 5 | Low | Colliding upload IDs count as one failure. | Fixed |
 | 6 | Low | After a memory error, a retry reuses the masks of the comparison. | Open |
 | 7 | Low | Two changes of the rule in one check period can give a lagging worker other checked rows. | Fixed |
@@ -44,7 +44,7 @@ The stated rates of cancellation, 2^-16 and 2^-12, and the limits of 45, -23 and
 **3.** Two checked rows with 2^31 in one lane pass with probability 2^-12, so 2,000 devices succeed in 62% of the epochs. The guard neither reversed nor reported them. It now reports them as suspect.
 
 **4.** A deferred device's uploads are still checked, and a failure takes one more pass to confirm. The verdict depends on the key and the base version, and not on the device. One device can therefore search for
-the pair of finding 3, or for rows outside the sample, and another can send the result. The fix is to ask the primary for the device's state before the check, and to answer a deferred device by the upload's ID.
+the pair of finding 3, or for rows outside the sample, and another can send the result. A worker now asks the primary before any check ([screening.md](screening.md)).
 
 **5.** `DeviceCounts` recognizes the retry of a failed upload by an unkeyed 40-bit hash of an ID that the phone chooses. Four colliding IDs take about 2^32 hashes. One that collides with another device's count defers that device.
 It now keeps the whole IDs of the failed uploads, at most `max_device_failures` for a device. The limiter had also cut IDs to 64 bits, which collide after 2^32 hashes.

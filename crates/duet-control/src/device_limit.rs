@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
     BlockBody, Chain, CheckShare, CheckedUpload, Decline, EPOCHS_PER_HOUR, Ledger, Submission, SubmissionResult,
-    Verdict,
+    UploadStatus, Verdict,
 };
 use duet_model::DeviceCounts;
 use duet_protocol::Round;
+
+use crate::screening::{PendingChecks, ScreenedUpload, Screening};
 
 /// The leader's decision on a checked upload. A block holds it as the difference of the upload's two check shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,9 @@ pub struct DeviceLimiter {
     /// The ledger's epoch at the last listing, or when the counts were last cleared for lack of one.
     listing_epoch: u64,
     counts: DeviceCounts,
+    /// Only a primary has any.
+    #[borsh(skip)]
+    pending_checks: PendingChecks,
 }
 
 impl DeviceLimiter {
@@ -66,6 +71,7 @@ impl DeviceLimiter {
             position: (round, 0),
             listing_epoch: chain.get_epoch(),
             counts: DeviceCounts::default(),
+            pending_checks: PendingChecks::default(),
         }
     }
 
@@ -100,6 +106,28 @@ impl DeviceLimiter {
         }
     }
 
+    /// Permits the checks of `upload` only if its device has a failure left for it, and for each of its checks in progress.
+    pub fn screen_upload(&mut self, chain: &Chain, upload: &ScreenedUpload) -> Screening {
+        if chain.get_upload_status(upload.id, upload.base_version) == UploadStatus::Listed {
+            return Screening::Listed;
+        }
+        let Some(limits) = chain.get_parameters().get_device_limits() else { return Screening::Check };
+        let device = truncate_id(upload.device.0);
+        if self.counts.has_failed(device, u128::from_le_bytes(upload.id.0)) {
+            return Screening::Check;
+        }
+        if self.counts.is_limited(limits, device, 0) {
+            return Screening::DeviceLimit;
+        }
+        self.pending_checks.set_epoch(chain.get_epoch());
+        let pending_count = self.pending_checks.count_other_uploads(upload.device, upload.id);
+        if limits.max_failures > 0 && self.counts.count_failures(device) + pending_count >= limits.max_failures.into() {
+            return Screening::TooManyChecks;
+        }
+        self.pending_checks.insert_upload(upload.device, upload.id);
+        Screening::Check
+    }
+
     /// Withholds the uploads in `body` whose devices have reached a limit. `body` is to be the next block of `chain`.
     pub fn limit_block(&mut self, chain: &Chain, body: &mut BlockBody) {
         let Some(limits) = chain.get_parameters().get_device_limits() else { return };
@@ -107,6 +135,7 @@ impl DeviceLimiter {
         for submission in &mut body.submissions {
             for index in 0..submission.leader_shares.len() {
                 let Some((upload, outcome)) = CheckOutcome::find(submission, index) else { continue };
+                self.pending_checks.remove_upload(upload.device, upload.id);
                 let (device, id) = (truncate_id(upload.device.0), u128::from_le_bytes(upload.id.0));
                 let pending_ids = pending_uploads.entry(device).or_default();
                 let outcome = match outcome {

@@ -23,6 +23,7 @@ mod pacing;
 mod phone_faults;
 mod release;
 mod scheduler;
+mod screening;
 mod timing;
 
 pub use clock::ClockEstimate;
@@ -46,4 +47,5 @@ pub use pacing::Pacer;
 pub use phone_faults::PhoneFault;
 pub use release::Release;
 pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus};
+pub use screening::{ScreenedUpload, Screening};
 pub use timing::{TIMING, Timing};

@@ -48,9 +48,13 @@ impl DeviceCounts {
     /// Returns whether `device` must wait for the next period, if it has `pending_count` listings besides the recorded ones.
     pub fn is_limited(&self, limits: DeviceLimits, device: u64, pending_count: u32) -> bool {
         let has_reached = |limit: u8, count: u32| limit > 0 && count >= limit.into();
-        let failure_count = self.failed_uploads.get(&device).map_or(0, BTreeSet::len);
         has_reached(limits.max_listings, self.get_count(device) + pending_count)
-            || has_reached(limits.max_failures, failure_count as u32)
+            || has_reached(limits.max_failures, self.count_failures(device))
+    }
+
+    /// Returns the number of distinct uploads of `device` that have failed the range check.
+    pub fn count_failures(&self, device: u64) -> u32 {
+        self.failed_uploads.get(&device).map_or(0, BTreeSet::len) as u32
     }
 
     /// Records that an upload of `device` has entered a round.

@@ -1,7 +1,7 @@
 //! The leader's primary defers a device at its limit, and the ledger still answers its retries.
 
-use duet_control::{CheckOutcome, DeviceLimiter};
-use duet_ledger::{BlockBody, CheckedUpload, Command, Decline, EPOCHS_PER_HOUR, Policy, Verdict};
+use duet_control::{CheckOutcome, DeviceLimiter, ScreenedUpload, Screening};
+use duet_ledger::{BlockBody, CheckedUpload, Command, Decline, EPOCHS_PER_HOUR, OPEN_EPOCH_COUNT, Policy, Verdict};
 use duet_model::Rule;
 use duet_protocol::{DeviceId, Parameters, Round};
 
@@ -48,6 +48,10 @@ impl Leader {
         self.observe_ledger();
         let result = block.list_results(self.pair.get_chain().get_head().unwrap()).remove(0);
         DeviceLimiter::mark_deferrals(&body.submissions[0], result).verdicts
+    }
+
+    fn screen_upload(&mut self, &CheckedUpload { id, device, base_version, .. }: &CheckedUpload) -> Screening {
+        self.limiter.screen_upload(self.pair.get_chain(), &ScreenedUpload { id, device, base_version })
     }
 
     fn submit_new_upload(&mut self, outcome: CheckOutcome) -> Verdict {
@@ -145,4 +149,32 @@ fn an_hour_without_a_listing_ends_the_deferrals() {
 #[test]
 fn an_app_supplied_rule_has_no_limit() {
     Leader::new(Rule::AppSupplied).list_in_rounds(7);
+}
+
+#[test]
+fn a_device_gets_no_more_concurrent_checks_than_it_has_failures_left() {
+    use Screening::{Check, DeviceLimit, TooManyChecks};
+    let mut leader = Leader::new(Rule::BuiltIn);
+    let uploads = [(); 3].map(|()| leader.create_upload());
+    for failed_uploads in uploads[..2].chunks(1) {
+        assert_eq!(uploads.each_ref().map(|upload| leader.screen_upload(upload)), [Check, Check, TooManyChecks]);
+        leader.submit_uploads(failed_uploads, CheckOutcome::OutOfRange);
+    }
+    assert_eq!(uploads.each_ref().map(|upload| leader.screen_upload(upload)), [Check, Check, DeviceLimit]);
+}
+
+#[test]
+fn a_pending_check_ends_with_its_block_or_with_its_segments_epochs() {
+    use Screening::{Check, Listed, TooManyChecks};
+    let mut leader = Leader::new(Rule::BuiltIn);
+    let uploads = [(); 4].map(|()| leader.create_upload());
+    let screen_uploads = |leader: &mut Leader| uploads.each_ref().map(|upload| leader.screen_upload(upload));
+    assert_eq!(screen_uploads(&mut leader), [Check, Check, TooManyChecks, TooManyChecks]);
+    leader.submit_uploads(&uploads[..1], CheckOutcome::Valid);
+    assert_eq!(screen_uploads(&mut leader), [Listed, Check, Check, TooManyChecks]);
+    for _ in 0..OPEN_EPOCH_COUNT {
+        assert_eq!(leader.screen_upload(&uploads[3]), TooManyChecks);
+        leader.pair.advance_epoch();
+    }
+    assert_eq!(leader.screen_upload(&uploads[3]), Check);
 }

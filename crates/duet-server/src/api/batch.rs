@@ -10,7 +10,7 @@ use duet_transport::RpcError;
 use super::archive::GetVersion;
 use super::blobs::LocateBlob;
 use super::cosigning::ConfirmVersion;
-use super::ingest::Submit;
+use super::ingest::{ScreenUploads, Submit};
 use super::method::{PrimaryMethod, WORKER, define_methods};
 use super::outcomes::{GetLastListing, GetUploadStatus};
 use super::sessions::{GetOpeningSeed, PollCommands, Register, Report};
@@ -64,7 +64,8 @@ define_calls!(
     GetVersion,
     ConfirmVersion,
     GetUploadStatus,
-    GetLastListing
+    GetLastListing,
+    ScreenUploads
 );
 
 /// The results of a batch of calls, in which a command that goes to several workers appears once.

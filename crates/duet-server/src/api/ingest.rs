@@ -1,6 +1,7 @@
 //! The calls that take an upload from its arrival to the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_control::{ScreenedUpload, Screening};
 use duet_dpf::{CheckState, RangeAnswer, RangeChoices};
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
 use duet_protocol::{Digest, Payload, Round, Signed, Version};
@@ -22,6 +23,8 @@ define_methods! {
     /// hash of `transcript` with that part computed again. Without a transcript, it only opens the upload.
     Worker RepeatCheck { upload: Payload, transcript: Option<Box<CheckTranscript>> }
         -> Result<Option<Digest>, Failure>, callers: [WORKER], bulk: true;
+    /// Leader: returns for each upload whether it may be checked.
+    Primary ScreenUploads { uploads: Vec<ScreenedUpload> } -> Vec<Screening>, callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
 }

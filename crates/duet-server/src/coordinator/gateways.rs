@@ -31,6 +31,7 @@ impl PrimaryState {
             Call::GetVersion(request) => Reply::GetVersion(self.handle_get_final_version(request).await?),
             Call::GetUploadStatus(request) => Reply::GetUploadStatus(self.handle_get_upload_status(request).await?),
             Call::GetLastListing(request) => Reply::GetLastListing(self.handle_get_last_listing(request).await?),
+            Call::ScreenUploads(request) => Reply::ScreenUploads(self.handle_screen_uploads(request).await?),
             Call::ConfirmVersion(request) => Reply::ConfirmVersion(self.handle_confirm_version(request).await?),
         })
     }

@@ -212,9 +212,10 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_list_record_pages))
             .merge(self.route(PrimaryState::handle_get_record_page))
             .merge(match self.party {
-                Party::Leader => {
-                    self.route_ungated(PrimaryState::handle_submit).merge(self.route(PrimaryState::handle_seal_round))
-                }
+                Party::Leader => self
+                    .route_ungated(PrimaryState::handle_submit)
+                    .merge(self.route_ungated(PrimaryState::handle_screen_uploads))
+                    .merge(self.route(PrimaryState::handle_seal_round)),
                 Party::Helper => self
                     .route_ungated(PrimaryState::handle_cosign)
                     .merge(self.route_ungated(PrimaryState::handle_replace_block))

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use duet_control::Screening;
 use duet_ledger::UploadStatus;
 use duet_protocol::LastListing;
 
 use super::term::PrimaryState;
-use crate::api::{GetLastListing, GetUploadStatus};
+use crate::api::{GetLastListing, GetUploadStatus, ScreenUploads};
 
 impl PrimaryState {
     /// A phone sends its rows again after [`UploadStatus::Closed`], so that needs a current ledger and a final version.
@@ -18,6 +19,14 @@ impl PrimaryState {
             (chain.get_upload_status(request.upload_id, request.base_version), version)
         });
         self.check_version_finality(version).await.map(|()| status)
+    }
+
+    /// The block that takes an upload applies the limits again, so this needs no confirmation by a quorum.
+    pub(super) async fn handle_screen_uploads(self: Arc<Self>, request: ScreenUploads) -> Result<Vec<Screening>> {
+        Ok(self.coordinator.replica.read(|state| {
+            let (mut limiter, chain) = (state.device_limiter.lock(), state.ledger.get_chain());
+            request.uploads.iter().map(|upload| limiter.screen_upload(chain, upload)).collect()
+        }))
     }
 
     /// Every session asks this, so it needs no confirmation by a quorum.

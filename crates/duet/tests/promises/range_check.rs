@@ -124,16 +124,21 @@ fn restart_nodes<'a>(cluster: &TestCluster, nodes: impl Iterator<Item = &'a Node
     nodes.iter().for_each(|node| cluster.nodes.start(node.id).unwrap());
 }
 
-async fn count_range_failures(cluster: &TestCluster, party: Party) -> usize {
-    let mut failure_count = 0;
+/// Returns the sum of the metric `name`, which includes its labels, over the workers of `party`.
+async fn sum_metric(cluster: &TestCluster, party: Party, name: &str) -> usize {
+    let mut sum = 0;
     for worker in list_nodes(cluster, NodeRole::Worker).filter(|node| node.id.party == party) {
         let (mut stream, mut page) = (TcpStream::connect(worker.monitor).await.unwrap(), String::new());
         stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
         stream.read_to_string(&mut page).await.unwrap();
-        let value = page.lines().find_map(|line| line.strip_prefix("duet_failed_checks_total{check=\"range\"} "));
-        failure_count += value.map_or(0, |value| value.parse().unwrap());
+        let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        sum += value.map_or(0, |value| value.parse::<f64>().unwrap() as usize);
     }
-    failure_count
+    sum
+}
+
+async fn count_range_failures(cluster: &TestCluster, party: Party) -> usize {
+    sum_metric(cluster, party, "duet_failed_checks_total{check=\"range\"}").await
 }
 
 async fn assert_round_excludes_forgeries(configure: impl FnOnce(&mut LocalOptions)) {
@@ -336,4 +341,28 @@ async fn a_device_is_deferred_at_its_limits_through_a_failover_and_a_restart_unt
         assert_eq!(cluster.send_upload(upload).await, Round(3));
     }
     complete_round(&cluster, 3, &deferred.each_ref()).await;
+}
+
+/// A check that does not run cannot show in the response time.
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_the_upload_of_a_deferred_device_nor_a_listed_one_is_checked() {
+    let cluster = start_cluster(|_| {}).await;
+    let listed = seal_rows(&cluster, &cluster.create_device(), 0, create_honest_rows()).await;
+    assert_eq!(cluster.send_upload(&listed).await, Round(0));
+    let device = cluster.create_device();
+    let seal_forgery = || seal_rows(&cluster, &device, 0, forge_lane(17, ACTIVITY_LANE, 100));
+    for _ in 0..2 {
+        assert_out_of_range(&cluster, &seal_forgery().await).await;
+    }
+    let count_checks = async |party| {
+        let count_keys =
+            async |kind| sum_metric(&cluster, party, &format!("duet_batch_size_sum{{kind=\"{kind}\"}}")).await;
+        (count_keys("arrival").await + count_keys("check").await, count_range_failures(&cluster, party).await)
+    };
+    let expected = join_all(PARTIES.map(count_checks)).await;
+    assert!(expected.iter().all(|(key_count, failure_count)| *key_count >= 3 && *failure_count >= 2), "{expected:?}");
+    assert_deferred(&cluster, &seal_forgery().await).await;
+    assert_deferred(&cluster, &seal_rows(&cluster, &device, 0, create_honest_rows()).await).await;
+    assert_eq!(cluster.send_upload(&listed).await, Round(0));
+    assert_eq!(join_all(PARTIES.map(count_checks)).await, expected);
 }

@@ -43,15 +43,15 @@ impl OutcomeMonitor {
             }
         };
         match &result {
-            Ok(_) => {
-                self.tokens.lock().record_success(self.get_time());
-                if kind == RequestKind::Upload {
-                    self.uploads.lock().record_success(self.get_time());
-                }
-            }
+            Ok(_) => self.tokens.lock().record_success(self.get_time()),
             Err(failure) => self.record_failure(kind, device, failure, start_time),
         }
         result
+    }
+
+    /// Records the ack of an upload that both operators have just stored. An ack by ID does not show that they can store one.
+    pub(crate) fn record_ack(&self) {
+        self.uploads.lock().record_success(self.get_time());
     }
 
     /// Records that a request was refused before its body was read.

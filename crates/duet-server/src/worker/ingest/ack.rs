@@ -41,16 +41,7 @@ impl Ingest {
             }
             Verdict::Expired => Err(expired()),
             Verdict::Invalid => Err(Failure::new(ErrorCode::InvalidProof, "the update key failed the sparsity check")),
-            Verdict::Declined(decline) => Err(match decline {
-                Decline::VoidSegment => Failure::new(ErrorCode::Unavailable, "the upload reached the ledger too late"),
-                Decline::UnknownVersion => create_unknown_version_failure(base_version),
-                Decline::DeviceBusy => create_device_busy_failure(),
-                Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
-                Decline::DeviceLimit => Failure::new(
-                    ErrorCode::DeviceLimit,
-                    "the device has reached max_device_listings or max_device_failures in this epoch",
-                ),
-            }),
+            Verdict::Declined(decline) => Err(create_decline_failure(decline, base_version)),
         }
     }
 
@@ -161,6 +152,19 @@ impl Ingest {
 
 fn create_record(block: AckedBlock) -> LedgerRecord {
     LedgerRecord { acked_blocks: [block].into_iter().collect(), ..Default::default() }
+}
+
+pub(super) fn create_decline_failure(decline: Decline, base_version: Version) -> Failure {
+    match decline {
+        Decline::VoidSegment => Failure::new(ErrorCode::Unavailable, "the upload reached the ledger too late"),
+        Decline::UnknownVersion => create_unknown_version_failure(base_version),
+        Decline::DeviceBusy => create_device_busy_failure(),
+        Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
+        Decline::DeviceLimit => Failure::new(
+            ErrorCode::DeviceLimit,
+            "the device has reached max_device_listings or max_device_failures in this epoch",
+        ),
+    }
 }
 
 pub(crate) fn create_unknown_version_failure(base_version: Version) -> Failure {

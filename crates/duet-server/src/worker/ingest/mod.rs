@@ -1,4 +1,4 @@
-//! The path of an upload: `upload`, `delegation` and `ack` on the leader, `relay` on the helper, and `challenges`,
+//! The path of an upload: `upload`, `screening`, `delegation` and `ack` on the leader, `relay` on the helper, and `challenges`,
 //! `transcript` and `rejection` on both.
 
 mod ack;
@@ -9,6 +9,7 @@ mod last_listing;
 mod outcome;
 mod rejection;
 mod relay;
+mod screening;
 mod transcript;
 mod upload;
 

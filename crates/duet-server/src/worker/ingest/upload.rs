@@ -115,6 +115,7 @@ impl Ingest {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.open_uploads(requests).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
+        let (jobs, opened) = self.screen_uploads(jobs, opened).await;
         if jobs.is_empty() {
             return;
         }
@@ -142,6 +143,7 @@ impl Ingest {
                 (Ok(_), verdict) => self
                     .create_ack(job.request.get_upload_id(), job.request.get_header().version, verdict, &result)
                     .await
+                    .inspect(|_| self.admission.outcome_monitor.record_ack())
                     .map(|ack| ack.encode()),
             };
             job.respond(response);

@@ -1,0 +1,84 @@
+//! Asks the primary which uploads of a batch need their checks, and answers the others without evaluating them.
+//!
+//! A failed range check takes longer to answer than a passed one. So an upload is checked only while its failure would count
+//! against its device's limit, and the response time of a deferred device does not depend on its values.
+
+use std::sync::Arc;
+
+use duet_control::{ScreenedUpload, Screening, TIMING};
+use duet_ledger::Decline;
+use duet_protocol::OutcomeQuery;
+use duet_protocol::http::ErrorCode;
+
+use super::Ingest;
+use super::ack::create_decline_failure;
+use crate::Failure;
+use crate::api::ScreenUploads;
+use crate::worker::batching::Job;
+use crate::worker::keyring::OpenedUpload;
+
+impl Ingest {
+    /// Returns those of `jobs` and of their `uploads` that may be checked, and responds to the other jobs.
+    pub(super) async fn screen_uploads(
+        self: &Arc<Self>,
+        jobs: Vec<Job>,
+        uploads: Vec<OpenedUpload>,
+    ) -> (Vec<Job>, Vec<OpenedUpload>) {
+        let screenings = self.request_screenings(&uploads).await;
+        let select_job = |(index, (job, upload)): (usize, (Job, OpenedUpload))| {
+            match screenings.as_ref().map(|screenings| screenings[index]) {
+                Ok(Screening::Check) => return Some((job, upload)),
+                Ok(Screening::Listed) => _ = tokio::spawn(self.clone().answer_listed_upload(job)),
+                Ok(Screening::DeviceLimit) => {
+                    job.respond(Err(create_decline_failure(Decline::DeviceLimit, upload.request.get_header().version)));
+                }
+                Ok(Screening::TooManyChecks) => job.respond(Err(Failure::new(
+                    ErrorCode::Overloaded,
+                    "the device would exceed max_device_failures if its uploads that are being checked failed",
+                ))),
+                Err(failure) => job.respond(Err(failure.clone())),
+            }
+            None
+        };
+        jobs.into_iter().zip(uploads).enumerate().filter_map(select_job).unzip()
+    }
+
+    /// Returns one element for each of `uploads`.
+    async fn request_screenings(&self, uploads: &[OpenedUpload]) -> Result<Vec<Screening>, Failure> {
+        if uploads.is_empty() {
+            return Ok(Vec::new());
+        }
+        let describe_upload = |OpenedUpload { request, device, .. }: &OpenedUpload| ScreenedUpload {
+            id: request.get_upload_id(),
+            device: *device,
+            base_version: request.get_header().version,
+        };
+        let request = ScreenUploads { uploads: uploads.iter().map(describe_upload).collect() };
+        let screenings = tokio::select! {
+            result = self.uplink.call_with_retry(request, TIMING.submit_timeout) => {
+                result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))?
+            }
+            refusal = self.view.wait_for_outage() => return Err(refusal),
+        };
+        if screenings.len() != uploads.len() {
+            let detail = format!("the primary screened {} uploads, expected {}", screenings.len(), uploads.len());
+            return Err(Failure::new(ErrorCode::Unavailable, detail));
+        }
+        Ok(screenings)
+    }
+
+    async fn answer_listed_upload(self: Arc<Self>, job: Job) {
+        let answer = async {
+            let query = OutcomeQuery::from_request(job.request.get_upload_id(), job.request.as_bytes())?;
+            match self.handle_outcome_query(query, job.token.clone()).await {
+                // The screening needs no quorum, so it may have come from another copy of the ledger.
+                Err(failure) if failure.code == ErrorCode::Expired => {
+                    Err(Failure::new(ErrorCode::Unavailable, "the ledger changed while the upload was looked up"))
+                }
+                result => result.map(|ack| ack.encode()),
+            }
+        };
+        let response = answer.await;
+        job.respond(response);
+    }
+}
