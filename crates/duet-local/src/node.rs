@@ -9,6 +9,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use duet_config::{PARTIES, PartyName, get_party_name};
 use duet_protocol::Party;
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client as HttpClient;
+use hyper_util::rt::TokioExecutor;
 use serde::{Deserialize, Serialize};
 
 use crate::LocalOptions;
@@ -96,6 +99,13 @@ pub struct Node {
 }
 
 impl Node {
+    /// Returns the node's metrics in the OpenMetrics text format.
+    pub async fn read_metrics(&self) -> Result<String> {
+        let client = HttpClient::builder(TokioExecutor::new()).build_http::<String>();
+        let response = client.get(format!("http://{}/metrics", self.monitor).parse()?).await?;
+        Ok(String::from_utf8(response.into_body().collect().await?.to_bytes().into())?)
+    }
+
     /// Returns the base URL that a worker advertises to phones.
     pub fn get_url(&self) -> Option<String> {
         self.https.map(|endpoint| format!("https://{}", endpoint.advertised))

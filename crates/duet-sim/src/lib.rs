@@ -12,6 +12,7 @@ mod cordons;
 mod disk;
 mod distributed;
 mod download;
+mod egress;
 mod faults;
 mod fingerprint;
 mod history;

@@ -18,6 +18,7 @@ use crate::check::Evidence;
 use crate::cordons::CordonWatcher;
 use crate::disk::Disks;
 use crate::download::{Scope, collect_evidence};
+use crate::egress::EgressMeter;
 use crate::faults::{Injector, NodeController, allow_memory_faults, supervise_nodes};
 use crate::history::CpuSample;
 use crate::load::{Load, LoadTarget, OneSidedSender, Shard};
@@ -149,6 +150,7 @@ async fn run_scenario(
     let load = Load::new(scenario, Shard::WHOLE, target, recorder.clone())?;
     let injector = Injector::new(scenario, cluster, controller, directory, &operators, &recorder);
     let cordon_watcher = CordonWatcher::new(&operators, &recorder, cluster.list_nodes());
+    let egress_meter = EgressMeter::new(cluster.list_nodes());
 
     let run_rounds = async {
         let is_load_complete = watch::Sender::new(false);
@@ -177,17 +179,24 @@ async fn run_scenario(
         never = sample_cpu_time(cluster, &recorder) => match never {},
         result = async { tokio::try_join!(injector.run_faults(), run_rounds) } => result,
         never = operators.poll_heads(&recorder) => match never {},
+        never = egress_meter.poll_counters() => match never {},
         never = cordon_watcher.poll_statuses() => match never {},
     };
     record_cpu_time(cluster, &recorder);
     cordon_watcher.record_statuses().await;
     let history = recorder.finish()?;
     let ((), (usage, restore_count)) = result?;
+    let egress_bytes = egress_meter.read_totals().await;
 
     let evidence = collect_evidence(&operators, scenario, history, Scope::ALL, record_directory).await?;
     let evidence = Evidence { restore_count: Some(restore_count), ..evidence };
-    let usage =
-        ServerUsage { server_cpu_seconds: usage.cpu_seconds, peak_worker_rss_bytes: usage.peak_worker_rss_bytes };
+    let update_count: usize = evidence.list_rounds().map(|round| round.list.len()).sum();
+    let usage = ServerUsage {
+        server_cpu_seconds: usage.cpu_seconds,
+        peak_worker_rss_bytes: usage.peak_worker_rss_bytes,
+        egress_bytes_per_update: egress_bytes.values().sum::<u64>() / update_count.max(1) as u64,
+        egress_bytes,
+    };
     Ok(Report::new(scenario, &evidence, Some(usage)))
 }
 

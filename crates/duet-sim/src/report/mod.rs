@@ -65,12 +65,16 @@ pub struct Report {
 }
 
 /// The resources of a local cluster, from its start to the last publication.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ServerUsage {
     /// The user and system time of every server process of both operators.
     pub server_cpu_seconds: f64,
     /// The peak resident memory of the largest worker.
     pub peak_worker_rss_bytes: u64,
+    /// The sum of `egress_bytes`, divided by the published updates.
+    pub egress_bytes_per_update: u64,
+    /// The bytes between the operators by RPC method, and those to phones as `https`.
+    pub egress_bytes: BTreeMap<String, u64>,
 }
 
 /// The CPU time of the load machines while their sessions ran.

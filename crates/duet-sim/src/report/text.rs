@@ -35,10 +35,12 @@ impl fmt::Display for Report {
             "published        {update_count} updates in {seconds:.2} s, with {} faults",
             self.fault_count
         )?;
-        if let Some(ServerUsage { server_cpu_seconds, peak_worker_rss_bytes }) = self.usage {
+        if let Some(ServerUsage { server_cpu_seconds, peak_worker_rss_bytes, egress_bytes_per_update, .. }) = self.usage
+        {
             let (rate, mebibytes) = (update_count as f64 / server_cpu_seconds, peak_worker_rss_bytes >> 20);
             writeln!(output, "server CPU       {server_cpu_seconds:.2} s, {rate:.1} updates/s/core")?;
             writeln!(output, "largest worker   {mebibytes} MiB")?;
+            writeln!(output, "egress           {egress_bytes_per_update} bytes an update")?;
         }
         if let Some(LoadUsage { cpu_ms_per_session, max_utilization }) = self.load {
             let percentage = 100.0 * max_utilization;
