@@ -12,7 +12,7 @@ the attack of finding 1 as a test. All other attacks and their costs are derived
 | 3 | Medium | Two large values that cancel stayed in checked rows without a report. | Now reported; the values stay until a restore |
 | 4 | Medium | The response time of a deferred device is an unlimited oracle on the secrets. | Fixed |
 | 5 | Low | Colliding upload IDs count as one failure. | Fixed |
-| 6 | Low | After a memory error, a retry reuses the masks of the comparison. | Open |
+| 6 | Low | After a memory error, a retry reuses the masks of the comparison. | Fixed; errors in the arithmetic are in the threat model |
 | 7 | Low | Two changes of the rule in one check period can give a lagging worker other checked rows. | Fixed |
 | 8 | Low | The bound of 2^-40 does not reach the largest rounds that a small `max_staleness` allows. | Documented |
 
@@ -30,6 +30,17 @@ Unlike a marked version, it leaves no co-signed evidence. A durable count of run
 
 **6.** A helper whose challenge or sums are damaged sends other shifts under the same masks, before any fingerprint is compared. A damaged leader encrypts other labels under the same pads. Either can show the carries of the affected projections.
 A salt derived from the leader's quotients would close the second case. The first needs fresh transfers.
+
+The fix withholds the wrong message instead ([the tests](../docs/range-check.md#memory-errors)). It also covers two larger targets that the review missed, the sparsity check's table and the layout, in which one flipped bit tested one row.
+
+| Option | Verdict |
+|---|---|
+| Fresh transfers between the operators, by extension | It covers any error, for at least 19 KB of egress an upload. Not built. |
+| Permuting the dealt transfers by a salt | Worse: two attempts then show differences between unrelated projections. |
+| Recording the first message durably, and refusing a different one | If the first is the wrong one, the upload can never pass. |
+| Checksums of the constant inputs, taken chunk by chunk while they are in the cache | Built. |
+| The equal totals of the tables as the checksum of the sums | Built. It needs no change in the kernels. |
+| The leader's salt | Built. It is not enough alone: one answer with few wrong quotients can still be searched. |
 
 **7.** A version under `app_supplied` has no guard state. If the rule changes to it and back within one period, a worker that still has the table from before both changes uses the old checked rows, and caches that challenge.
 Its checks of that base version fail as an outage, and at the helper it sends a second set of shifts. `wait_for_checked_rows` now waits for `min_base_version` too.

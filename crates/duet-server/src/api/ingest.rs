@@ -1,5 +1,7 @@
 //! The calls that take an upload from its arrival to the ledger.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::{ScreenedUpload, Screening};
 use duet_dpf::{CheckState, RangeAnswer, RangeChoices};
@@ -14,7 +16,10 @@ define_methods! {
     Worker EvaluateSegment { id: SegmentId, bytes: Payload, base_versions: Vec<Version>, round: Option<Round> }
         -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
     /// Helper: durably stores a segment, evaluates it into `round` and returns the first message of each upload's check.
-    Worker RelaySegment { segment: Payload, tokens: Vec<String>, round: Option<Round> }
+    /// `fingerprints` has that of the leader's range challenge for each base version.
+    Worker RelaySegment {
+        segment: Payload, tokens: Vec<String>, fingerprints: BTreeMap<Version, [u8; 16]>, round: Option<Round>
+    }
         -> Result<Vec<Result<HelperMessage, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
     /// Helper: finishes the checks of a relayed segment, given the leader's answer to each message of [`RelaySegment`].
     Worker FinishRelay { segment: SegmentId, leader_messages: Vec<Option<LeaderMessage>> }

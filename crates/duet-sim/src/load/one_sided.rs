@@ -101,7 +101,12 @@ impl OneSidedSender {
             }
             Party::Helper => {
                 // The helper evaluates the upload, and must subtract it again because no second call follows.
-                let request = RelaySegment { segment: bytes, tokens: vec![token.into()], round: Some(round) };
+                let request = RelaySegment {
+                    segment: bytes,
+                    tokens: vec![token.into()],
+                    fingerprints: [].into(),
+                    round: Some(round),
+                };
                 let openings = self.client.call(Side::Peer, address, request, STORE_TIMEOUT).await??;
                 ensure!(openings.iter().all(Result::is_ok), "the helper did not open it: {openings:?}");
             }

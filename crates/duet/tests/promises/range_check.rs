@@ -285,7 +285,8 @@ async fn every_helper_worker_repeats_the_same_message_after_a_restart_and_a_publ
         for worker in list_workers() {
             let relay = async || {
                 let (segment, address) = (Segment::new(0, [&upload.request]).bytes, worker.rpc.advertised.to_string());
-                let request = RelaySegment { segment, tokens: vec![upload.token.clone()], round: None };
+                let request =
+                    RelaySegment { segment, tokens: vec![upload.token.clone()], fingerprints: [].into(), round: None };
                 anyhow::Ok(client.call(Side::Peer, &address, request, TIMEOUT).await??.remove(0)?)
             };
             messages.push(borsh::to_vec(&wait_until_ok(relay).await).unwrap());
@@ -294,6 +295,27 @@ async fn every_helper_worker_repeats_the_same_message_after_a_restart_and_a_publ
         restart_nodes(&cluster, list_workers());
     }
     assert!(messages.len() == 4 && messages.iter().all(|message| *message == messages[0]));
+}
+
+/// A bit that flips before a worker derives its challenge changes the fingerprint, and no checksum detects it.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_helper_sends_no_choices_under_another_challenge_than_the_leaders() {
+    let cluster = start_cluster(|_| {}).await;
+    let upload = seal_rows(&cluster, &cluster.create_device(), 0, create_honest_rows()).await;
+    let client = cluster.nodes.get_rpc_client(Party::Leader, Role::Worker).unwrap();
+    let worker = list_nodes(&cluster, NodeRole::Worker).find(|node| node.id.party == Party::Helper).unwrap();
+    let relay_upload = async |fingerprint: Option<[u8; 16]>| {
+        let (segment, address) = (Segment::new(0, [&upload.request]).bytes, worker.rpc.advertised.to_string());
+        let fingerprints = fingerprint.map(|fingerprint| (Version(0), fingerprint)).into_iter().collect();
+        let request = RelaySegment { segment, tokens: vec![upload.token.clone()], fingerprints, round: None };
+        anyhow::Ok(client.call(Side::Peer, &address, request, TIMEOUT).await??.remove(0))
+    };
+    let mut fingerprint =
+        wait_until_ok(async || anyhow::Ok(relay_upload(None).await??)).await.choices.get_fingerprint();
+    assert!(relay_upload(Some(fingerprint)).await.unwrap().is_ok());
+    fingerprint[9] ^= 4;
+    let failure = relay_upload(Some(fingerprint)).await.unwrap().unwrap_err();
+    assert!(failure.code == ErrorCode::Unavailable && failure.detail.contains("range checks differ"), "{failure:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

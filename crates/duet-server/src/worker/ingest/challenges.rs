@@ -3,7 +3,7 @@
 //! The phone deals the randomness that masks the messages, and deals it once. An upload must therefore meet the same
 //! challenges at every worker and in every attempt, so they depend on nothing but co-signed facts about its base version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,13 @@ pub(super) struct ChallengeCaches {
     sparsity: Cache<u64, Challenge, MAX_SPARSITY_CHALLENGES>,
     /// By the base version and its encoded parameters. A helper's status can show a change whose block is then voided.
     range: Cache<(Version, Vec<u8>), RangeChallenge, MAX_RANGE_CHALLENGES>,
+}
+
+impl ChallengeCaches {
+    fn clear(&self) {
+        self.sparsity.0.lock().clear();
+        self.range.0.lock().clear();
+    }
 }
 
 /// Keeps the `N` highest keys, so that uploads with old base versions cannot evict what all others need.
@@ -86,10 +93,24 @@ impl Ingest {
         for (mask, challenges) in groups.into_values() {
             let uploads = UploadSet { segment, mask };
             let states = self.first_pass.check_uploads(round, challenges, uploads, keys.clone()).await;
+            // The error may be that of a damaged challenge.
+            let states = states.inspect_err(|_| self.challenges.clear());
             let states = states.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))?;
             uploads.list_indices().zip(states).for_each(|(index, state)| checks[index] = Some(state));
         }
         Ok(checks)
+    }
+
+    /// Returns the fingerprint of the range challenge of each of `versions`.
+    pub(super) async fn list_fingerprints(
+        self: &Arc<Self>,
+        versions: &[Version],
+    ) -> Result<BTreeMap<Version, [u8; 16]>, Failure> {
+        let mut fingerprints = BTreeMap::new();
+        for &version in BTreeSet::from_iter(versions) {
+            fingerprints.insert(version, self.get_range_challenge(version).await?.get_fingerprint());
+        }
+        Ok(fingerprints)
     }
 
     pub(super) async fn get_sparsity_challenge(self: &Arc<Self>, version: Version) -> Result<Arc<Challenge>, Failure> {

@@ -36,7 +36,7 @@ struct PendingRelay {
 impl Ingest {
     pub(super) async fn handle_relay_segment(
         self: Arc<Self>,
-        RelaySegment { segment, tokens, round }: RelaySegment,
+        RelaySegment { segment, tokens, fingerprints, round }: RelaySegment,
     ) -> Result<Result<Vec<Result<HelperMessage, Failure>>, Failure>> {
         let _slot = match self.admission.admit_relay(tokens.len()) {
             Ok(slot) => slot,
@@ -68,7 +68,9 @@ impl Ingest {
             let split = |(upload, check): (Result<(Request, DeviceId), Failure>, Option<CheckState>)| match upload {
                 Ok((request, device)) => {
                     let check = check.expect("each open key has a check");
-                    (Ok(HelperMessage::new(&check)), Some((request, device, check)))
+                    let message = HelperMessage::new(&check, fingerprints.get(&request.get_header().version));
+                    let upload = message.is_ok().then_some((request, device, check));
+                    (message, upload)
                 }
                 Err(failure) => (Err(failure), None),
             };
@@ -96,16 +98,20 @@ impl Ingest {
         let (mut failed_checks, mut checked_uploads, mut rejections) = (Vec::new(), Vec::new(), Vec::new());
         for (upload, leader_message) in uploads.iter().zip(leader_messages) {
             let mut rejection = None;
-            checked_uploads.push(upload.as_ref().zip(leader_message).map(|((request, device, check), message)| {
-                let transcript = CheckTranscript::new(check, message);
+            let checked_upload = upload.as_ref().zip(leader_message).map(|((request, device, check), message)| {
+                let transcript = CheckTranscript::new(check, message)?;
                 let CheckTranscript { helper_share, is_in_range, .. } = transcript;
                 if transcript.get_outcome() != CheckOutcome::Valid {
                     rejection = Some(Rejection { is_in_range, transcript_hash: transcript.compute_hash() });
                     failed_checks.push((request, transcript));
                 }
                 let base_version = request.get_header().version;
-                CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share }
-            }));
+                Ok(CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share })
+            });
+            match checked_upload.transpose() {
+                Ok(upload) => checked_uploads.push(upload),
+                Err(failure) => return Ok(Err(failure)),
+            }
             rejections.push(rejection);
         }
         Ok(self.confirm_checks(self.identity.id, failed_checks).await.and_then(|()| {

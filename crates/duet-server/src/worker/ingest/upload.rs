@@ -172,7 +172,8 @@ impl Ingest {
         let round = status.arrival_round;
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let tokens = jobs.iter().map(|job| job.token.get_helper_token()).collect();
-        let relay = RelaySegment { segment: segment.bytes.clone(), tokens, round };
+        let fingerprints = self.list_fingerprints(&base_versions).await?;
+        let relay = RelaySegment { segment: segment.bytes.clone(), tokens, fingerprints, round };
         let (checks, messages) = tokio::try_join!(
             self.store_and_evaluate(&segment, (keys, base_versions), round),
             self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len())
