@@ -58,6 +58,22 @@ registrations, and a handover would repeat them. So a primary that lacks workers
 A saturated cluster with all its nodes and phones on one core published 4 rounds in about 2 minutes with no handover. At a load
 average of 590 on 32 cores, where uploads took 30 to 50 s, six runs had four handovers for lack of workers that no fault explained.
 
+## One check-in in place of two
+
+Check-ins used the control connection, so a primary whose bulk connections were blocked looked fit. A second kind of check-in, a sixth impairment and two timers
+covered that, but only if most workers were blocked. Three more cases had no handover, because a worker stated the cordon that it had last heard of, or was
+forgotten between two check-ins of a large operator.
+
+| Option | Result |
+|---|---|
+| The primary steps down, with backoff, whenever it has work and makes no progress | It cannot tell its own fault from one that all coordinators share, and each handover makes every worker register again. `a_primary_stays_if_no_worker_can_register_with_any_coordinator` forbids that. Not built. |
+| **The one check-in uses the bulk connection, and is padded while its worker has no session** | It fails wherever a registration would, so the existing comparison of workers decides. This alone fixes `a_new_primary_hands_over_if_one_of_two_workers_cannot_register`, and deletes the second kind. |
+| **A worker states whether its own disk works, not whether it is cordoned** | Fixes the two cases of a faulty worker that stays active and of a needed worker that has recovered. |
+| **A worker counts for two of its intervals** | Fixes the operator of 300 workers. The worker count stays a sample of 1.5 s, so a complete cut is found as fast as before. |
+
+Padding depends on the session, and so on who is the primary. Two needed workers that are blocked from different coordinators could move the leadership back and forth,
+so each handover for workers doubles the delay of the next.
+
 ## The agreed time
 
 A worker whose clock was a month ahead refused every token. The primary's clock alone would only move the single point of

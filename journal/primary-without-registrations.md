@@ -25,3 +25,5 @@ and `a_repeated_handover_for_blocked_registrations_waits_for_their_timeout` in `
 follower has more impairments. Only workers without a session test their links, so a weaker condition could move the leadership back and forth.
 The expected failure is `a_new_primary_hands_over_if_one_of_two_workers_cannot_register`. By calculation, it also stays if more than about 300
 workers have all been restarted and none has registered since, because their check-ins then outnumber their bulk check-ins.
+
+[One check-in](leadership.md#one-check-in-in-place-of-two) has since replaced the bulk check-ins.

@@ -3,12 +3,7 @@
 //! Every coordinator measures its [`Fitness`] in the same way, whether or not it is the primary, and learns that of the
 //! others. An [`Impairment`] is a shortfall against the best of them, so a fault that all share is none. Leadership moves
 //! only to a coordinator with fewer impairments, and moving it changes no measurement, so it cannot move in a circle.
-//!
-//! Workers test their bulk connections only while they have no session, so [`Impairment::RegistrationsBlocked`] is not
-//! counted with the others. It moves leadership only to a coordinator that has no more of those, and that most workers
-//! can register with.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,10 +17,8 @@ use crate::TIMING;
 const MIN_WORKER_SHARE: f64 = 0.75;
 /// A late write or a stall is an impairment if another coordinator's is this many times shorter.
 const MIN_SLOWDOWN: u32 = 4;
-/// The delay of a handover for [`Impairment::RegistrationsBlocked`] in a small operator.
-const BLOCKED_HANDOVER_DELAY: Duration = Duration::from_secs(2);
-/// A further such handover within this time also waits for the timeout of a registration, so it ends no slow one.
-const BLOCKED_HANDOVER_PERIOD: Duration = Duration::from_secs(120);
+/// Each handover for [`Impairment::WorkersUnreachable`] doubles the delay of a coordinator's further ones for this long.
+const BACKOFF_PERIOD: Duration = Duration::from_secs(60);
 
 /// How well one coordinator could serve as the primary.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,12 +27,10 @@ pub struct Fitness {
     pub is_eligible: bool,
     /// The workers whose check-ins it has answered recently.
     pub worker_count: u32,
-    /// Whether `copy_count` of those workers are active.
+    /// Whether `copy_count` of the workers that check in with it are [usable](WorkerCondition::is_usable).
     pub has_enough_workers: bool,
-    /// Whether `copy_count` of the active ones have disk space.
+    /// Whether `copy_count` of the usable ones have disk space.
     pub has_enough_space: bool,
-    /// Whether most of the active ones have no session, and have recently exchanged a bulk check-in with it.
-    pub has_waiting_workers: bool,
     /// Whether it has recently exchanged a check-in with the other operator's primary.
     pub reaches_peer: bool,
     /// The same for any coordinator of the other operator. It decides when no coordinator reaches that primary.
@@ -50,11 +41,12 @@ pub struct Fitness {
     pub write_latency_ms: u32,
 }
 
-/// What a worker states about itself in a check-in. Drains and cordons outlast a handover.
+/// What a worker states about itself in a check-in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WorkerCondition {
-    /// Whether it was neither draining nor cordoned in the last directory that listed it.
-    pub is_active: bool,
+    /// Whether its disk works, and it is neither draining nor cordoned for its links. Other cordons do not count, because
+    /// only a primary that reaches the worker can start or end one.
+    pub is_usable: bool,
     /// See [`Member::has_space`](crate::Member::has_space).
     pub has_space: bool,
 }
@@ -74,8 +66,6 @@ pub enum Impairment {
     WorkersUnreachable,
     #[error("has no link to any node")]
     Isolated,
-    #[error("has no bulk connection from the workers that wait to register")]
-    RegistrationsBlocked,
 }
 
 /// The decision to give up the leadership.
@@ -87,6 +77,11 @@ pub struct Handover {
     pub cause: Impairment,
 }
 
+/// Returns the mean time between a worker's check-ins in an operator of `worker_count` workers.
+pub fn compute_check_in_interval(worker_count: usize) -> Duration {
+    TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count as u32)
+}
+
 /// One coordinator's view of its own fitness and that of the others.
 pub struct Leadership {
     party: Party,
@@ -94,12 +89,8 @@ pub struct Leadership {
     copy_count: usize,
     /// When each worker last checked in, and its condition then.
     workers: BTreeMap<String, (Duration, WorkerCondition)>,
-    /// When each active worker without a session last completed a bulk check-in.
-    waiting_workers: BTreeMap<String, Duration>,
-    /// When a registration last arrived.
-    registration_time: Option<Duration>,
-    /// When this coordinator last handed over for [`Impairment::RegistrationsBlocked`].
-    blocked_handover_time: Option<Duration>,
+    /// When this coordinator handed over for [`Impairment::WorkersUnreachable`] within the last [`BACKOFF_PERIOD`].
+    handover_times: Vec<Duration>,
     peer_time: Option<Duration>,
     peer_operator_time: Option<Duration>,
     /// When any node was last heard.
@@ -118,9 +109,7 @@ impl Leadership {
             address,
             copy_count,
             workers: BTreeMap::new(),
-            waiting_workers: BTreeMap::new(),
-            registration_time: None,
-            blocked_handover_time: None,
+            handover_times: Vec::new(),
             peer_time: None,
             peer_operator_time: None,
             contact_time: Duration::ZERO,
@@ -133,16 +122,6 @@ impl Leadership {
     pub fn handle_worker_contact(&mut self, now: Duration, address: String, condition: WorkerCondition) {
         self.workers.insert(address, (now, condition));
         self.contact_time = now;
-    }
-
-    /// Records that the active worker at `address` has no session, and that its bulk connection passes full-size packets.
-    pub fn handle_bulk_contact(&mut self, now: Duration, address: String) {
-        self.waiting_workers.insert(address, now);
-    }
-
-    /// Records that a worker's registration has arrived.
-    pub fn handle_registration(&mut self, now: Duration) {
-        self.registration_time = Some(now);
     }
 
     /// Records that the link to a coordinator of the other operator works in both directions.
@@ -162,17 +141,17 @@ impl Leadership {
     /// Updates this coordinator's fitness. Call it every [`Timing::tick_interval`](crate::Timing::tick_interval).
     pub fn handle_tick(&mut self, now: Duration, stall_ms: u32, write_latency: Duration, is_eligible: bool) {
         let window_start = now.saturating_sub(TIMING.fitness_window);
-        self.workers.retain(|_, (time, _)| *time > window_start);
-        self.waiting_workers.retain(|_, time| *time > window_start);
-        self.registration_time.take_if(|time| *time <= window_start);
+        // The worker count is a sample in a large operator, but each usable worker must count between two check-ins.
+        let lifetime = TIMING.fitness_window.max(2 * compute_check_in_interval(self.workers.len()));
+        self.workers.retain(|_, (time, _)| now < *time + lifetime);
         self.coordinators.retain(|_, (time, _)| *time > window_start);
-        let active = self.workers.values().map(|(_, condition)| condition).filter(|condition| condition.is_active);
+        self.handover_times.retain(|time| now < *time + BACKOFF_PERIOD);
+        let usable = self.workers.values().map(|(_, condition)| condition).filter(|condition| condition.is_usable);
         let fitness = Fitness {
             is_eligible,
-            worker_count: self.workers.len() as u32,
-            has_enough_workers: active.clone().count() >= self.copy_count,
-            has_waiting_workers: 2 * self.waiting_workers.len() > active.clone().count(),
-            has_enough_space: active.filter(|condition| condition.has_space).count() >= self.copy_count,
+            worker_count: self.workers.values().filter(|(time, _)| *time > window_start).count() as u32,
+            has_enough_workers: usable.clone().count() >= self.copy_count,
+            has_enough_space: usable.filter(|condition| condition.has_space).count() >= self.copy_count,
             reaches_peer: self.peer_time > Some(window_start),
             reaches_peer_operator: self.peer_operator_time > Some(window_start),
             stall_ms,
@@ -204,17 +183,13 @@ impl Leadership {
             (Impairment::Isolated, _) => TIMING.fitness_interval,
             // If both ends of the link moved, they could meet another broken link, and then move back.
             (Impairment::PeerUnreachable, Party::Helper) => TIMING.helper_handover_delay,
-            (Impairment::WorkersUnreachable, _) => TIMING.handover_delay + registration_delay,
-            (Impairment::RegistrationsBlocked, _) => {
-                let is_repeated = self.blocked_handover_time.is_some_and(|time| now < time + BLOCKED_HANDOVER_PERIOD);
-                registration_delay + if is_repeated { TIMING.session_call_timeout } else { BLOCKED_HANDOVER_DELAY }
+            (Impairment::WorkersUnreachable, _) => {
+                (TIMING.handover_delay + registration_delay) * (1 << self.handover_times.len())
             }
             _ => TIMING.handover_delay,
         };
         if now >= since + delay {
-            if handover.cause == Impairment::RegistrationsBlocked {
-                self.blocked_handover_time = Some(now);
-            }
+            self.handover_times.extend((handover.cause == Impairment::WorkersUnreachable).then_some(now));
             return Some(handover);
         }
         self.cause_since = Some((handover.cause, since));
@@ -229,16 +204,10 @@ impl Leadership {
         }
         let own_impairments = self.compare(&self.get_fitness());
         let candidates = self.coordinators.iter().filter(|(_, (_, fitness))| fitness.is_eligible);
-        let (count, lacks_waiting_workers, address) = candidates
-            .map(|(address, (_, fitness))| (self.compare(fitness).len(), !fitness.has_waiting_workers, address))
-            .min()?;
-        let is_blocked = !lacks_waiting_workers && self.waiting_workers.is_empty() && self.registration_time.is_none();
-        let cause = match count.cmp(&own_impairments.len()) {
-            Ordering::Less => own_impairments[0],
-            Ordering::Equal if is_blocked => Impairment::RegistrationsBlocked,
-            _ => return None,
-        };
-        Some(Handover { successor: Some(address.clone()), cause })
+        let (count, address) =
+            candidates.map(|(address, (_, fitness))| (self.compare(fitness).len(), address)).min()?;
+        (count < own_impairments.len())
+            .then(|| Handover { successor: Some(address.clone()), cause: own_impairments[0] })
     }
 
     fn compare(&self, fitness: &Fitness) -> Vec<Impairment> {

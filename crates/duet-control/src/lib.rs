@@ -36,7 +36,7 @@ pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, W
 pub use epoch_meter::EpochMeter;
 pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
-pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition};
+pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition, compute_check_in_interval};
 pub use ledger_record::LedgerRecord;
 pub use messages::{
     Admission, BaseShard, EndpointState, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task,

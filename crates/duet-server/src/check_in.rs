@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use duet_control::{ClockEstimate, TIMING, WorkerCondition};
+use duet_control::{ClockEstimate, TIMING, WorkerCondition, compute_check_in_interval};
 use duet_transport::{Client, Padding, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::api::{BulkCheckIn, CheckIn};
+use crate::api::CheckIn;
 
 /// A clock that is further from the agreed time is logged. It is far below the leeway of a token.
 const MAX_SILENT_SKEW: Duration = Duration::from_secs(60);
@@ -66,6 +66,7 @@ pub(crate) fn read_system_clock() -> Duration {
 }
 
 /// Checks the worker at `address` in with all `coordinators` at once, so that they can compare what they hear.
+/// While it `lacks_session`, the check-ins are padded, so that they fail wherever a registration would.
 pub(crate) async fn run_check_ins(
     client: Client,
     address: String,
@@ -73,19 +74,26 @@ pub(crate) async fn run_check_ins(
     clock: Arc<Clock>,
     count_workers: impl Fn() -> usize,
     get_condition: impl Fn() -> WorkerCondition,
+    lacks_session: impl Fn() -> bool,
 ) -> Result<()> {
     let (client, address, clock) = (&client, &address, &clock);
     let mut were_answered = vec![false; coordinators.len()];
     loop {
-        let condition = get_condition();
+        let (condition, is_padded) = (get_condition(), lacks_session());
         let check_in = |(coordinator, was_answered)| async move {
             let unix_time_ms = read_system_clock().as_millis() as u64;
-            let request = CheckIn { address: address.clone(), unix_time_ms, was_answered, condition };
+            let request = CheckIn {
+                address: address.clone(),
+                unix_time_ms,
+                was_answered,
+                condition,
+                padding: Padding::new(is_padded),
+            };
             let result = client.call(Side::Own, coordinator, request, TIMING.check_in_timeout).await;
-            result.map(|unix_time_ms| clock.record_reading(coordinator, unix_time_ms)).is_ok()
+            result.map(|(unix_time_ms, _)| clock.record_reading(coordinator, unix_time_ms)).is_ok()
         };
         let calls = join_all(coordinators.iter().map(String::as_str).zip(were_answered).map(check_in));
-        let interval = compute_interval(count_workers());
+        let interval = compute_check_in_interval(count_workers());
         (were_answered, ()) = tokio::join!(calls, sleep(interval.mul_f64(rand::random_range(0.5..1.5))));
         // In a large operator a failure would be reported long after the coordinator has recovered.
         if interval > TIMING.fitness_window {
@@ -93,46 +101,4 @@ pub(crate) async fn run_check_ins(
         }
         clock.log_skew();
     }
-}
-
-/// Shows each of `coordinators` whether the worker at `address` could register with it, whenever `is_waiting`.
-pub(crate) async fn run_bulk_check_ins(
-    client: Client,
-    address: String,
-    coordinators: Vec<String>,
-    count_workers: impl Fn() -> usize,
-    is_waiting: impl Fn() -> bool,
-) -> Result<()> {
-    let (client, address, count_workers, is_waiting) = (&client, &address, &count_workers, &is_waiting);
-    let check_in = |coordinator, was_answered: bool| {
-        let request = BulkCheckIn { address: address.clone(), was_answered, padding: Padding::new(!was_answered) };
-        client.call(Side::Own, coordinator, request, TIMING.session_call_timeout)
-    };
-    let run_loop = |coordinator| async move {
-        // A worker that has never registered has no directory, so it learns the operator's size from the coordinator.
-        let mut reported_count = 0;
-        loop {
-            if !is_waiting() {
-                sleep(TIMING.check_in_interval).await;
-                continue;
-            }
-            let interval = compute_interval(count_workers().max(reported_count));
-            sleep(interval.mul_f64(rand::random())).await;
-            if is_waiting()
-                && let Ok((_, worker_count)) = check_in(coordinator, false).await
-            {
-                reported_count = worker_count as usize;
-                _ = check_in(coordinator, true).await;
-            }
-            sleep(interval / 2).await;
-        }
-    };
-    sleep(TIMING.session_outage_delay).await;
-    join_all(coordinators.iter().map(String::as_str).map(run_loop)).await;
-    Ok(())
-}
-
-/// Returns the mean time between a worker's check-ins in an operator of `worker_count` workers.
-fn compute_interval(worker_count: usize) -> Duration {
-    TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count as u32)
 }

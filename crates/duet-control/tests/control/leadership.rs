@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_control::{Fitness, Impairment, Leadership, TIMING, WorkerCondition};
+use duet_control::{Fitness, Impairment, Leadership, TIMING, WorkerCondition, compute_check_in_interval};
 use duet_protocol::Party;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 const COORDINATOR_COUNT: usize = 3;
 const WORKER_COUNT: usize = 4;
 const COPY_COUNT: usize = 2;
-const USABLE: WorkerCondition = WorkerCondition { is_active: true, has_space: true };
-const DRAINED: WorkerCondition = WorkerCondition { is_active: false, ..USABLE };
+const USABLE: WorkerCondition = WorkerCondition { is_usable: true, has_space: true };
+const DRAINED: WorkerCondition = WorkerCondition { is_usable: false, ..USABLE };
 const FULL: WorkerCondition = WorkerCondition { has_space: false, ..USABLE };
 const LEADER: usize = 0;
 const HELPER: usize = 1;
@@ -162,7 +162,7 @@ fn a_primary_that_lacks_a_needed_worker_hands_over_once() {
 }
 
 #[test]
-fn a_primary_that_reaches_no_worker_hands_over_although_none_is_active() {
+fn a_primary_that_reaches_no_worker_hands_over_although_none_is_usable() {
     let mut world = World { conditions: [DRAINED; WORKER_COUNT], ..World::new() };
     world.faults[LEADER][0].unreachable_worker_count = WORKER_COUNT;
     assert_eq!(world.run_for(60), [(LEADER, Impairment::WorkersUnreachable)]);
@@ -232,81 +232,44 @@ fn leadership_settles_under_any_lasting_faults() {
     }
 }
 
-/// Returns the seconds at which a primary hands over in 30 s. The follower receives the bulk check-ins of `waiting_count`
-/// workers. Each second `update_primary` is called.
-fn list_blocked_handovers(
-    waiting_count: usize,
-    follower_latency: Duration,
-    update_primary: impl Fn(&mut Leadership, Duration),
-) -> Vec<u64> {
-    let [mut primary, mut follower] =
-        ["primary", "follower"].map(|address| Leadership::new(Party::Leader, address.into(), COPY_COUNT));
+/// The follower always reaches all workers, and the primary none, as if the fault followed the leadership.
+#[test]
+fn each_further_handover_for_workers_waits_twice_as_long() {
+    let mut view = Leadership::new(Party::Leader, "primary".into(), COPY_COUNT);
+    let follower = Fitness { is_eligible: true, has_enough_workers: true, ..Fitness::default() };
     let is_handover_due = |&now: &Duration| {
-        for id in 0..WORKER_COUNT {
-            primary.handle_worker_contact(now, id.to_string(), USABLE);
-            follower.handle_worker_contact(now, id.to_string(), USABLE);
+        view.handle_fitness(now, "follower".into(), follower);
+        view.handle_tick(now, 0, Duration::ZERO, true);
+        view.poll_handover(now, true).is_some()
+    };
+    let times = (1..600).map(|tick| TIMING.tick_interval * tick).filter(is_handover_due);
+    assert_eq!(Vec::from_iter(times.map(|time| time.as_secs())), [1, 3, 7, 15, 31]);
+}
+
+/// Returns whether a primary that lacks one of the only two usable workers hands over within a minute.
+fn has_handover(worker_count: u32) -> bool {
+    let mut views = ["primary", "follower"].map(|address| Leadership::new(Party::Leader, address.into(), COPY_COUNT));
+    let interval = compute_check_in_interval(worker_count as usize);
+    let count_ticks = |time: Duration| time.div_duration_f64(TIMING.tick_interval) as u32;
+    (1..count_ticks(Duration::from_secs(60))).any(|tick| {
+        let (now, [primary, follower]) = (TIMING.tick_interval * tick, &mut views);
+        for id in (0..worker_count).filter(|id| (tick + id).is_multiple_of(count_ticks(interval))) {
+            let condition = if id < 2 { USABLE } else { FULL };
+            follower.handle_worker_contact(now, id.to_string(), condition);
+            if id != 0 {
+                primary.handle_worker_contact(now, id.to_string(), condition);
+            }
         }
-        (0..waiting_count).for_each(|id| follower.handle_bulk_contact(now, id.to_string()));
-        if now.subsec_nanos() == 0 {
-            update_primary(&mut primary, now);
-        }
-        follower.handle_tick(now, 0, follower_latency, true);
+        follower.handle_tick(now, 0, Duration::ZERO, true);
         primary.handle_fitness(now, "follower".into(), follower.get_fitness());
         primary.handle_tick(now, 0, Duration::ZERO, true);
         primary.poll_handover(now, true).is_some()
-    };
-    (1..300).map(|tick| TIMING.tick_interval * tick).filter(is_handover_due).map(|time| time.as_secs()).collect()
+    })
 }
 
 #[test]
-fn a_repeated_handover_for_blocked_registrations_waits_for_their_timeout() {
-    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, |_, _| {}), [2, 12, 22]);
-}
-
-#[test]
-fn a_primary_stays_while_any_registration_or_bulk_check_in_arrives() {
-    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, Leadership::handle_registration), [0; 0]);
-    let check_in = |primary: &mut Leadership, now| primary.handle_bulk_contact(now, "0".into());
-    assert_eq!(list_blocked_handovers(WORKER_COUNT, Duration::ZERO, check_in), [0; 0]);
-}
-
-#[test]
-fn blocked_registrations_cause_no_handover_that_could_be_reversed() {
-    assert_eq!(list_blocked_handovers(WORKER_COUNT / 2, Duration::ZERO, |_, _| {}), [0; 0]);
-    assert_eq!(list_blocked_handovers(WORKER_COUNT, SLOW_DISK, |_, _| {}), [0; 0]);
-}
-
-mod known_issues {
-    use super::*;
-
-    /// Returns whether a primary that lacks one of the only two usable workers hands over within a minute.
-    fn has_handover(worker_count: u32) -> bool {
-        let mut views =
-            ["primary", "follower"].map(|address| Leadership::new(Party::Leader, address.into(), COPY_COUNT));
-        let interval = TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count);
-        let count_ticks = |time: Duration| time.div_duration_f64(TIMING.tick_interval) as u32;
-        (1..count_ticks(Duration::from_secs(60))).any(|tick| {
-            let (now, [primary, follower]) = (TIMING.tick_interval * tick, &mut views);
-            for id in (0..worker_count).filter(|id| (tick + id).is_multiple_of(count_ticks(interval))) {
-                let condition = if id < 2 { USABLE } else { FULL };
-                follower.handle_worker_contact(now, id.to_string(), condition);
-                if id != 0 {
-                    primary.handle_worker_contact(now, id.to_string(), condition);
-                }
-            }
-            follower.handle_tick(now, 0, Duration::ZERO, true);
-            primary.handle_fitness(now, "follower".into(), follower.get_fitness());
-            primary.handle_tick(now, 0, Duration::ZERO, true);
-            primary.poll_handover(now, true).is_some()
-        })
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no handover with 300 workers")]
-    fn the_primary_of_a_large_operator_hands_over_if_it_lacks_a_needed_worker() {
-        for worker_count in [50, 300] {
-            assert!(has_handover(worker_count), "no handover with {worker_count} workers");
-        }
+fn the_primary_of_a_large_operator_hands_over_if_it_lacks_a_needed_worker() {
+    for worker_count in [50, 300] {
+        assert!(has_handover(worker_count), "no handover with {worker_count} workers");
     }
 }

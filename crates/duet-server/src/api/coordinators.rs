@@ -11,13 +11,10 @@ define_methods! {
     /// Returns this coordinator's view of its Raft group.
     Coordinator GetReplicaStatus {} -> duet_consensus::ReplicaStatus, callers: [WORKER, COORDINATOR, ADMIN];
     /// Records a worker's clock and its link to this coordinator. Returns the operator's agreed Unix time in milliseconds.
-    /// `was_answered` is false if the worker's previous call, a moment ago, got no answer.
-    Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool, condition: WorkerCondition }
-        -> u64, callers: [WORKER];
-    /// Tests the connection that [`Register`] needs, for a worker without a session. Returns `padding`, and the number of
-    /// workers that have checked in recently. `was_answered` is true if a padded call has just been answered.
-    Coordinator BulkCheckIn { address: String, was_answered: bool, padding: Padding }
-        -> (Padding, u32), callers: [WORKER], bulk: true;
+    /// `was_answered` is false if the worker's previous call, a moment ago, got no answer. The call uses the connection that
+    /// a registration needs, and the answer returns `padding`.
+    Coordinator CheckIn { address: String, unix_time_ms: u64, was_answered: bool, condition: WorkerCondition, padding: Padding }
+        -> (u64, Padding), callers: [WORKER], bulk: true;
     /// Helper: records the link to a coordinator of the leader, and returns whether this one is the primary.
     Coordinator CheckInWithHelper { is_primary: bool, was_answered: bool } -> bool, callers: [PEER_COORDINATOR];
     /// Returns this coordinator's fitness, and its own clock's Unix time in milliseconds.

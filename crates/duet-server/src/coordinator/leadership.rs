@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::api::{BulkCheckIn, CheckIn, CheckInWithHelper, GetFitness};
+use crate::api::{CheckIn, CheckInWithHelper, GetFitness};
 use crate::check_in::{Clock, read_system_clock};
 use crate::stall::StallMonitor;
 
@@ -63,10 +63,9 @@ impl<S: StateMachine> LeadershipMonitor<S> {
     }
 
     pub(super) fn create_router(self: &Arc<Self>) -> Router {
-        let [for_workers, for_waiting_workers, for_siblings, for_leader] = [(); 4].map(|()| self.clone());
+        let [for_workers, for_siblings, for_leader] = [(); 3].map(|()| self.clone());
         Router::new()
             .route(move |request| std::future::ready(Ok(for_workers.handle_check_in(request))))
-            .route(move |request| std::future::ready(Ok(for_waiting_workers.handle_bulk_check_in(request))))
             .route(move |GetFitness {}| {
                 let fitness = for_siblings.leadership.lock().get_fitness();
                 std::future::ready(Ok((fitness, read_system_clock().as_millis() as u64)))
@@ -86,24 +85,15 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         self.leadership.lock().list_impairments()
     }
 
-    pub(super) fn record_registration(&self) {
-        self.leadership.lock().handle_registration(self.start_time.elapsed());
-    }
-
-    fn handle_check_in(&self, CheckIn { address, unix_time_ms, was_answered, condition }: CheckIn) -> u64 {
+    fn handle_check_in(
+        &self,
+        CheckIn { address, unix_time_ms, was_answered, condition, padding }: CheckIn,
+    ) -> (u64, Padding) {
         self.clock.record_reading(&address, unix_time_ms);
         if was_answered {
             self.leadership.lock().handle_worker_contact(self.start_time.elapsed(), address, condition);
         }
-        self.clock.get_unix_time().as_millis() as u64
-    }
-
-    fn handle_bulk_check_in(&self, BulkCheckIn { address, was_answered, padding }: BulkCheckIn) -> (Padding, u32) {
-        let mut leadership = self.leadership.lock();
-        if was_answered {
-            leadership.handle_bulk_contact(self.start_time.elapsed(), address);
-        }
-        (padding, leadership.get_fitness().worker_count)
+        (self.clock.get_unix_time().as_millis() as u64, padding)
     }
 
     fn handle_leader_check_in(&self, CheckInWithHelper { is_primary, was_answered }: CheckInWithHelper) -> bool {

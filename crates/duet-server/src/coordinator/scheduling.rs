@@ -64,7 +64,6 @@ impl PrimaryState {
         self: Arc<Self>,
         request: Register,
     ) -> Result<Result<(Admission, WorkerSecrets), AddressInUse>> {
-        self.coordinator.leadership.record_registration();
         self.handle_worker_blocks(&request.record.acked_blocks);
         self.restore_settings(&request.record.settings).await?;
         self.has_registration.store(true, Ordering::Relaxed);

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::{Event, TIMING};
+use duet_control::{Event, Fault, TIMING, WorkerCondition, WorkerState};
 
 use super::Shared;
 use super::events::EventQueue;
@@ -59,4 +59,14 @@ impl SelfTest {
             }
         }
     }
+}
+
+/// Returns what a worker with this `state` and `store` states about itself in a check-in.
+pub(super) fn get_condition(state: WorkerState, store: &BlobStore) -> WorkerCondition {
+    let is_in_service = state != WorkerState::Draining
+        && !state.get_fault().is_some_and(|fault| matches!(fault, Fault::Unreachable | Fault::PeerUnreachable));
+    // A probe follows a write after at most two intervals.
+    let has_working_disk =
+        store.has_written_within(3 * TIMING.probe_interval) && store.get_disk_time() < TIMING.min_late_disk_time;
+    WorkerCondition { is_usable: is_in_service && has_working_disk, has_space: store.has_space() }
 }

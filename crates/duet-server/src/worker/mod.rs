@@ -46,7 +46,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use duet_control::{WorkerCondition, WorkerId, WorkerInfo, WorkerState};
+use duet_control::{WorkerId, WorkerInfo};
 use duet_dpf::{Backend, Evaluator, ROW_BYTES, SERVING_ROW_BYTES};
 use duet_model::Rule;
 use duet_protocol::{Deployment, Party};
@@ -78,7 +78,7 @@ use self::storage::store::{BlobStore, DiskLimits};
 use self::utilization::{UtilizationMeter, create_meter};
 use self::view::{View, wait_for_value};
 use crate::api::{CountBitFlips, Forward, SetMemoryFault};
-use crate::check_in::{Clock, run_bulk_check_ins, run_check_ins};
+use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
@@ -335,7 +335,7 @@ impl Worker {
         loops.spawn(Arc::new(session).run_sessions());
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());
-        let (identity, view) = (shared.identity.clone(), shared.view.clone());
+        let (identity, view, session_view) = (shared.identity.clone(), shared.view.clone(), shared.view.clone());
         let (state, store) = (view.state.subscribe(), storage.store.clone());
         loops.spawn(run_check_ins(
             shared.client.clone(),
@@ -343,15 +343,8 @@ impl Worker {
             identity.deployment.get_profile(identity.party).coordinators.clone(),
             shared.clock.clone(),
             move || view.get_directory(Side::Own).members.len(),
-            move || WorkerCondition { is_active: *state.borrow() == WorkerState::Active, has_space: store.has_space() },
-        ));
-        let [directory_view, session_view] = [(); 2].map(|()| shared.view.clone());
-        loops.spawn(run_bulk_check_ins(
-            shared.client.clone(),
-            identity.info.address.clone(),
-            identity.deployment.get_profile(identity.party).coordinators.clone(),
-            move || directory_view.get_directory(Side::Own).members.len(),
-            move || session_view.is_disconnected() && session_view.get_state() == WorkerState::Active,
+            move || health::get_condition(*state.borrow(), &store),
+            move || session_view.is_disconnected(),
         ));
         loops.spawn(page_store.run());
         loops.spawn(network.run_probes());

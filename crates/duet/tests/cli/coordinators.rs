@@ -33,7 +33,7 @@ async fn the_only_coordinator_that_most_workers_reach_becomes_the_primary() {
     let mut first = String::new();
     wait_until("there is a primary", async || admin.find_primary().await.map(|address| first = address).is_ok()).await;
     let successor = list_coordinators(&cluster).iter().rfind(|address| **address != first).unwrap();
-    let condition = WorkerCondition { is_active: true, has_space: true };
+    let condition = WorkerCondition { is_usable: true, has_space: true };
     let check_in = async {
         for index in (0..4).cycle() {
             let request = CheckIn {
@@ -41,6 +41,7 @@ async fn the_only_coordinator_that_most_workers_reach_becomes_the_primary() {
                 unix_time_ms: read_unix_time_ms(),
                 was_answered: true,
                 condition,
+                padding: Default::default(),
             };
             client.call(Side::Own, successor, request, TEST_TIMEOUT).await.unwrap();
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -89,8 +90,9 @@ async fn a_worker_whose_clock_is_a_month_off_is_told_the_majoritys_time() {
                 unix_time_ms,
                 was_answered: false,
                 condition: Default::default(),
+                padding: Default::default(),
             };
-            let agreed_ms =
+            let (agreed_ms, _) =
                 client.call(Side::Own, &list_coordinators(&cluster)[0], request, TEST_TIMEOUT).await.unwrap();
             agreed_ms.abs_diff(read_unix_time_ms()) < TEST_TIMEOUT.as_millis() as u64
         })

@@ -75,8 +75,13 @@ async fn a_key_that_was_deleted_under_fast_clocks_is_refused_with_the_old_root_k
         for (party, worker) in workers.iter().filter(|(party, _)| parties.contains(party)) {
             for index in 0..8 {
                 let (name, unix_time_ms) = (format!("fast-{index}"), fast_time.as_millis() as u64);
-                let request =
-                    CheckIn { address: name, unix_time_ms, was_answered: false, condition: Default::default() };
+                let request = CheckIn {
+                    address: name,
+                    unix_time_ms,
+                    was_answered: false,
+                    condition: Default::default(),
+                    padding: Default::default(),
+                };
                 worker.call(Side::Own, get_address(*party), request, TIMEOUT).await?;
             }
         }

@@ -216,52 +216,46 @@ fn start_with_blocked_workers(directory: &Path, worker_count: usize, blocked_cou
     scenario
 }
 
+/// The control has only the election.
+#[test]
+fn a_new_primary_hands_over_if_one_of_two_workers_cannot_register() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory, 2, 1);
+        let primary = force_election(&mut scenario);
+        blocked_addresses.lock().extend(has_trigger.then(|| primary.get_address()));
+        measure_max_upload_wait(&mut scenario)
+    });
+}
+
+/// Only a primary ends a cordon. In the control the disk is repaired before the cut.
+#[test]
+fn a_primary_hands_over_if_a_needed_worker_recovers_while_it_is_cut_off() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        let (mut scenario, workers) = start_four_workers(directory);
+        scenario.set_disk_mode(&workers[..1], DiskMode::Failing);
+        scenario.run_for(10);
+        scenario.set_disk_mode(&workers[..1], DiskMode::Healthy);
+        scenario.run_for(if has_trigger { 0 } else { 60 });
+        scenario.set_disk_mode(&workers[2..], DiskMode::Full);
+        measure_handover(&mut scenario, workers[0])
+    });
+}
+
+/// The primary keeps one of the two faulty workers active for `copy_count`. The control stops them instead.
+#[test]
+fn a_primary_that_is_cut_from_a_healthy_worker_hands_over_if_it_needs_a_faulty_one() {
+    assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
+        let (mut scenario, workers) = start_four_workers(directory);
+        scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &workers[..1]);
+        scenario.run_for(20);
+        scenario.set_disk_mode(&workers[2..], DiskMode::Failing);
+        set_down(&mut scenario, &workers[2..], !has_trigger);
+        measure_handover(&mut scenario, workers[0])
+    });
+}
+
 mod known_issues {
     use super::*;
-
-    /// The control has only the election.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds without a new upload")]
-    fn a_new_primary_hands_over_if_one_of_two_workers_cannot_register() {
-        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-            let (mut scenario, blocked_addresses) = start_with_bulk_filter(directory, 2, 1);
-            let primary = force_election(&mut scenario);
-            blocked_addresses.lock().extend(has_trigger.then(|| primary.get_address()));
-            measure_max_upload_wait(&mut scenario)
-        });
-    }
-
-    /// Only a primary ends a cordon. In the control the disk is repaired before the cut.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds without a new upload")]
-    fn a_primary_hands_over_if_a_needed_worker_recovers_while_it_is_cut_off() {
-        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-            let (mut scenario, workers) = start_four_workers(directory);
-            scenario.set_disk_mode(&workers[..1], DiskMode::Failing);
-            scenario.run_for(10);
-            scenario.set_disk_mode(&workers[..1], DiskMode::Healthy);
-            scenario.run_for(if has_trigger { 0 } else { 60 });
-            scenario.set_disk_mode(&workers[2..], DiskMode::Full);
-            measure_handover(&mut scenario, workers[0])
-        });
-    }
-
-    /// The primary keeps one of the two faulty workers active for `copy_count`. The control stops them instead.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds without a new upload")]
-    fn a_primary_that_is_cut_from_a_healthy_worker_hands_over_if_it_needs_a_faulty_one() {
-        assert_within_limit(ACK_DELAY, 10, |directory, has_trigger| {
-            let (mut scenario, workers) = start_four_workers(directory);
-            scenario.cut_links(&[scenario.world.find_primary(Party::Leader).unwrap()], &workers[..1]);
-            scenario.run_for(20);
-            scenario.set_disk_mode(&workers[2..], DiskMode::Failing);
-            set_down(&mut scenario, &workers[2..], !has_trigger);
-            measure_handover(&mut scenario, workers[0])
-        });
-    }
 
     /// The control stops those workers.
     #[test]
