@@ -34,7 +34,9 @@ pub use cosigning::{
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
 pub use epoch_meter::EpochMeter;
-pub use health::{CordonPeriod, FailureDetector, Fault, LinkState, Route, RouteSelector};
+pub use health::{
+    Candidate, CordonPeriod, FailureDetector, Fault, LinkReport, LinkState, LinkTable, Route, RouteSelector,
+};
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition, compute_check_in_interval};
 pub use ledger_record::LedgerRecord;

@@ -80,9 +80,6 @@ pub struct WorkerLoad {
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.
     pub is_cut_off: bool,
-    /// Whether one of those neighbors has just answered the worker. One that has yet to notice an outage reports neither.
-    #[serde(skip)]
-    pub has_peer_answer: bool,
     /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
     pub lacks_memory_for_wide_rows: bool,
     /// Leader: when uploads were last acked, and since when they fail.
@@ -127,7 +124,9 @@ pub enum Event {
     Fault(WorkerId, Fault),
     /// Other workers have outvoted this worker of the operator in the check of one upload, or a key has changed in its memory.
     WrongCheck(WorkerId),
-    /// The worker is cordoned, and has accepted a connection from another and written and synced a file.
+    /// The worker's links. It is part of every report.
+    Links(crate::LinkReport),
+    /// The worker is cordoned, and has synced a file and sent one of the same size to another worker.
     ProbePassed,
     /// The worker's latest release record. It follows each registration.
     Released(Release),

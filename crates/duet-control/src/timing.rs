@@ -39,8 +39,8 @@ pub const TIMING: Timing = Timing {
     fault_confirmation_time: Duration::from_secs(2),
     evidence_lifetime: Duration::from_secs(4),
     lasting_evidence_lifetime: Duration::from_secs(3600),
-    peer_answer_lifetime: Duration::from_millis(1500),
-    leader_side_change_delay: Duration::from_secs(10),
+    link_report_lifetime: Duration::from_millis(1500),
+    leader_partition_change_delay: Duration::from_secs(10),
     min_cordon_duration: Duration::from_secs(4),
     max_cordon_duration: Duration::from_secs(300),
     wrong_result_cordon_duration: Duration::from_secs(3600),
@@ -127,10 +127,10 @@ pub struct Timing {
     pub evidence_lifetime: Duration,
     /// The same for a wrong result, and for a late time that no later one has refuted.
     pub lasting_evidence_lifetime: Duration,
-    /// An answer from the other operator shows for this long that it can be reached. That is too short to confirm a fault.
-    pub peer_answer_lifetime: Duration,
-    /// If the operators have kept sides of a split that cannot reach each other, the helper has this long to change its side.
-    pub leader_side_change_delay: Duration,
+    /// A report of links, and an answer in it, count for this long. That is too short to confirm a fault.
+    pub link_report_lifetime: Duration,
+    /// If the operators have chosen partitions that do not reach each other, the helper has this long to change its own.
+    pub leader_partition_change_delay: Duration,
     /// The least duration of a worker's first cordon. It doubles with each further one.
     pub min_cordon_duration: Duration,
     /// The limit of that doubling.
@@ -228,7 +228,7 @@ const _: () = {
     ]));
     // A single probe or report confirms nothing, and a lasting fault renews its evidence in time.
     assert!(is_ascending(&[timing.probe_interval, timing.fault_confirmation_time, timing.evidence_lifetime]));
-    assert!(is_ascending(&[timing.probe_interval, timing.peer_answer_lifetime, timing.fault_confirmation_time]));
+    assert!(is_ascending(&[timing.probe_interval, timing.link_report_lifetime, timing.fault_confirmation_time]));
     assert!(is_ascending(&[
         timing.min_cordon_duration,
         timing.max_cordon_duration,

@@ -13,6 +13,11 @@ pub struct Padding(Vec<u8>);
 impl Padding {
     /// Creates padding that fills a packet if `fills_packet`, and is otherwise empty.
     pub fn new(fills_packet: bool) -> Self {
-        Self(vec![0; if fills_packet { MAX_PACKET_BYTES } else { 0 }])
+        Self::with_size(if fills_packet { MAX_PACKET_BYTES } else { 0 })
+    }
+
+    /// Creates padding of `size_bytes`.
+    pub fn with_size(size_bytes: usize) -> Self {
+        Self(vec![0; size_bytes])
     }
 }

@@ -1,6 +1,6 @@
 //! Decides which workers are cordoned.
 //!
-//! Every fault takes the same path. Evidence comes from reports, or from a worker's times compared with the median of
+//! Every fault takes the same path. Evidence comes from reports, from the table of links, or from a worker's times compared with the median of
 //! its peers'. Evidence that persists cordons the worker. The cordon ends when its duration has passed, no evidence
 //! remains, and the worker has passed a probe.
 
@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
-use duet_protocol::Party;
 
 use super::{CordonPeriod, Fault};
 use crate::{TIMING, WorkerId, WorkerLoad};
@@ -21,33 +20,21 @@ const LATE_PASS_FACTOR: u32 = 2 * LATE_FACTOR;
 const MAJORITY_LATE_FACTOR: u32 = 100;
 const MIN_FAILED_TASK_COUNT: u32 = 3;
 
-/// Judges one operator's workers by their completed work. It remembers a worker across its sessions.
+/// Finds the faults of one operator's workers. It keeps a worker's evidence and cordon across its sessions.
 #[derive(Default)]
 pub struct FailureDetector {
     /// The latest time of each kind of work on each worker, by the fault that a late one shows.
     samples: BTreeMap<Fault, BTreeMap<WorkerId, Sample>>,
-    evidence: BTreeMap<Accusation, Evidence>,
+    evidence: BTreeMap<(WorkerId, Fault), Evidence>,
     cordons: BTreeMap<WorkerId, Cordon>,
     /// The duration and the end of each worker's last cordon.
     history: BTreeMap<WorkerId, (Duration, Duration)>,
-    /// The workers whose latest report has [`WorkerLoad::is_cut_off`], with the time of that report.
-    cut_off_workers: BTreeMap<WorkerId, Duration>,
-    /// The first and the last time in the latest unbroken series of reports with [`WorkerLoad::has_peer_answer`].
-    peer_answer_period: Option<(Duration, Duration)>,
 }
 
 struct Sample {
     duration: Duration,
-    /// When it was measured, until it has been judged.
+    /// When it was measured, until it has been evaluated.
     time: Option<Duration>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Accusation {
-    target: WorkerId,
-    fault: Fault,
-    /// Set only for [`Fault::Unreachable`], which depends on the observer.
-    reporter: Option<WorkerId>,
 }
 
 struct Evidence {
@@ -67,7 +54,7 @@ struct Cordon {
 }
 
 impl FailureDetector {
-    /// Records the times and the links in a report of the worker `id`.
+    /// Records the times in a report of the worker `id`.
     pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
         let sample = |duration| Sample { duration, time: Some(now) };
         for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
@@ -80,43 +67,22 @@ impl FailureDetector {
             Some(duration) => _ = passes.insert(id, sample(duration)),
             None => _ = passes.remove(&id),
         }
-        self.record_peer_links(now, id, load);
-    }
-
-    /// Being cut off is evidence against the worker `id` only while the other operator answers another worker.
-    fn record_peer_links(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
-        if !load.is_cut_off {
-            // Separate outages must not add up to one that persists.
-            if self.cut_off_workers.remove(&id).is_some() {
-                self.evidence.remove(&Accusation { target: id, fault: Fault::PeerUnreachable, reporter: None });
-            }
-            if load.has_peer_answer {
-                let period = self.peer_answer_period.filter(|(_, time)| now < *time + TIMING.fault_confirmation_time);
-                self.peer_answer_period = Some((period.map_or(now, |(first_time, _)| first_time), now));
-            }
-        } else if let Some(report_time) = self.cut_off_workers.insert(id, now)
-            && let Some((first_time, last_time)) = self.peer_answer_period
-            // After an outage, a worker stays cut off until the pings that it has sent meanwhile have timed out.
-            && last_time >= report_time.max(first_time + TIMING.ping_timeout)
-        {
-            self.record_fault(last_time, id, Fault::PeerUnreachable);
-        }
     }
 
     /// Records one observation of `fault` in the worker `id`.
     pub fn record_fault(&mut self, now: Duration, id: WorkerId, fault: Fault) {
-        self.record_report(now, id, id, fault);
-    }
-
-    /// Records that the worker `reporter` has observed `fault` in the worker `target`.
-    pub fn record_report(&mut self, now: Duration, reporter: WorkerId, target: WorkerId, fault: Fault) {
-        let accusation = Accusation { target, fault, reporter: (fault == Fault::Unreachable).then_some(reporter) };
         let evidence =
-            self.evidence.entry(accusation).or_insert(Evidence { first_time: now, last_time: now, count: 0 });
+            self.evidence.entry((id, fault)).or_insert(Evidence { first_time: now, last_time: now, count: 0 });
         (evidence.last_time, evidence.count) = (now, evidence.count.saturating_add(1));
     }
 
-    /// Records that the worker `id` has accepted a connection from another, and has written and synced a file.
+    /// Records the result of [`LinkTable::find_faults`](super::LinkTable::find_faults), which refutes all other link faults.
+    pub fn record_link_faults(&mut self, now: Duration, faults: &BTreeMap<WorkerId, Fault>) {
+        self.evidence.retain(|(id, fault), _| !fault.is_link_fault() || faults.contains_key(id));
+        faults.iter().for_each(|(id, fault)| self.record_fault(now, *id, *fault));
+    }
+
+    /// Records that the worker `id` has passed its probe.
     pub fn record_probe(&mut self, now: Duration, id: WorkerId) {
         if let Some(cordon) = self.cordons.get_mut(&id) {
             cordon.probe_time = Some(now);
@@ -170,32 +136,21 @@ impl FailureDetector {
     /// Starts and ends the cordons that are due. `workers` are the registered ones.
     pub fn update(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
         self.samples.values_mut().for_each(|samples| samples.retain(|id, _| workers.contains(id)));
-        self.cut_off_workers.retain(|id, _| workers.contains(id));
-        // A worker that is cut off accuses no worker that reaches the other operator, and none at all once it is cordoned for it.
-        self.evidence.retain(|accusation, _| {
-            let Some(id) = accusation.reporter.filter(|id| self.cut_off_workers.contains_key(id)) else { return true };
-            self.cut_off_workers.contains_key(&accusation.target)
-                && self.cordons.get(&id).is_none_or(|cordon| cordon.fault != Fault::PeerUnreachable)
-        });
         // Nobody can connect to a worker that has stopped, which says nothing about it once it is back.
-        let is_void = |id: &WorkerId, fault| fault == Fault::Unreachable && !workers.contains(id);
-        self.cordons.retain(|id, cordon| !is_void(id, cordon.fault));
-        self.evidence.retain(|accusation, evidence| {
-            // A late time stands until a good one refutes it, so a worker gains nothing by timing out in between.
-            let is_lasting = accusation.fault == Fault::WrongResult || self.samples.contains_key(&accusation.fault);
-            let lifetime = if is_lasting { TIMING.lasting_evidence_lifetime } else { TIMING.evidence_lifetime };
-            !is_void(&accusation.target, accusation.fault) && now < evidence.last_time + lifetime
+        self.cordons.retain(|id, cordon| cordon.fault != Fault::Unreachable || workers.contains(id));
+        self.evidence.retain(|(_, fault), evidence| {
+            // A late time is kept until a timely one refutes it, also while its worker has no session.
+            let is_lasting = *fault == Fault::WrongResult || self.samples.contains_key(fault);
+            now < evidence.last_time
+                + if is_lasting { TIMING.lasting_evidence_lifetime } else { TIMING.evidence_lifetime }
         });
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
-        self.judge_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
-        self.judge_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
-        self.judge_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
-        let (unreachable, others): (Vec<_>, Vec<_>) =
-            self.list_confirmed(now, workers).into_iter().partition(|accusation| accusation.reporter.is_some());
-        for Accusation { target, fault, .. } in others {
-            self.start_cordon(now, target, fault);
+        self.evaluate_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
+        self.evaluate_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
+        self.evaluate_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
+        for (id, fault) in self.list_confirmed(now, workers) {
+            self.start_cordon(now, id, fault);
         }
-        self.cordon_unreachable(now, workers, &unreachable);
         self.end_cordons(now, workers);
     }
 
@@ -206,31 +161,6 @@ impl FailureDetector {
         let mut cordons: Vec<_> = cordons.map(|(id, cordon)| (cordon.fault, cordon.start_time, *id)).collect();
         cordons.sort_unstable();
         cordons.into_iter().take(candidates.len().saturating_sub(min_active_count)).map(|(_, _, id)| id).collect()
-    }
-
-    /// Exempts the unreachable workers that are not cut off from their probe, if none of `candidates` is healthy and one is
-    /// cordoned for being cut off. The wrong side of a split has then remained, and it cannot probe the other.
-    /// The leader waits for the helper, because their sides would miss each other again if both changed.
-    pub fn change_side(&mut self, now: Duration, candidates: &BTreeSet<WorkerId>, party: Party) {
-        let delay = if party == Party::Leader { TIMING.leader_side_change_delay } else { Duration::ZERO };
-        let is_due = |id: &WorkerId| self.is_cordoned_and_cut_off(*id) && now >= self.cordons[id].start_time + delay;
-        let is_peer_answering =
-            self.peer_answer_period.is_some_and(|(_, time)| now < time + TIMING.peer_answer_lifetime);
-        if is_peer_answering
-            && candidates.iter().all(|id| self.cordons.contains_key(id))
-            && candidates.iter().any(is_due)
-        {
-            for (id, cordon) in &mut self.cordons {
-                if cordon.fault == Fault::Unreachable && !self.cut_off_workers.contains_key(id) {
-                    cordon.probe_time = Some(now);
-                }
-            }
-        }
-    }
-
-    /// Returns whether the worker `id` is cordoned for its links to the other operator, and still has no route there.
-    fn is_cordoned_and_cut_off(&self, id: WorkerId) -> bool {
-        self.get_fault(id) == Some(Fault::PeerUnreachable) && self.cut_off_workers.contains_key(&id)
     }
 
     /// Shortens the cordons of `candidates` to the duration of a first one while fewer than `min_active_count` are healthy.
@@ -246,7 +176,7 @@ impl FailureDetector {
     }
 
     /// Turns each new sample that is late into evidence of `fault`. One that is not late refutes the earlier evidence.
-    fn judge_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
+    fn evaluate_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
         let Some(samples) = self.samples.get_mut(&fault) else { return };
         let healthy = samples.iter().filter(|(id, _)| !self.cordons.contains_key(id));
         let mut durations = Vec::from_iter(healthy.map(|(_, sample)| sample.duration));
@@ -255,81 +185,37 @@ impl FailureDetector {
             .get(1)
             .map_or(Duration::MAX, |time| TIMING.min_late_majority_time.max(MAJORITY_LATE_FACTOR * *time));
         let limit = min_late_time.max(factor * get_median(durations.into_iter())).min(majority_limit);
-        let judge = |(&id, sample): (&WorkerId, &mut Sample)| Some((id, sample.time.take()?, sample.duration > limit));
-        for (target, time, is_late) in Vec::from_iter(samples.iter_mut().filter_map(judge)) {
+        let evaluate =
+            |(&id, sample): (&WorkerId, &mut Sample)| Some((id, sample.time.take()?, sample.duration > limit));
+        for (target, time, is_late) in Vec::from_iter(samples.iter_mut().filter_map(evaluate)) {
             if is_late {
                 self.record_fault(time, target, fault);
             } else {
-                self.evidence.remove(&Accusation { target, fault, reporter: None });
+                self.evidence.remove(&(target, fault));
             }
         }
     }
 
-    fn list_confirmed(&self, now: Duration, workers: &BTreeSet<WorkerId>) -> Vec<Accusation> {
-        let count_failures = |&target: &WorkerId| {
-            let accusation = Accusation { target, fault: Fault::TaskFailed, reporter: None };
-            self.evidence.get(&accusation).map_or(0, |evidence| evidence.count)
-        };
+    fn list_confirmed(&self, now: Duration, workers: &BTreeSet<WorkerId>) -> Vec<(WorkerId, Fault)> {
+        let count_failures =
+            |&id: &WorkerId| self.evidence.get(&(id, Fault::TaskFailed)).map_or(0, |evidence| evidence.count);
         let min_failure_count = MIN_FAILED_TASK_COUNT.max(LATE_FACTOR * get_median(workers.iter().map(count_failures)));
-        let is_confirmed = |(accusation, evidence): &(&Accusation, &Evidence)| {
+        let is_confirmed = |((id, fault), evidence): &(&(WorkerId, Fault), &Evidence)| {
             let persists = evidence.last_time >= evidence.first_time + TIMING.fault_confirmation_time;
-            match accusation.fault {
+            match fault {
                 Fault::WrongResult => evidence.count >= 2,
                 Fault::TaskFailed => persists && evidence.count >= min_failure_count,
                 // A stalled worker cannot renew the evidence, and a healthy one refutes it with its next report.
-                Fault::Stalled => {
-                    workers.contains(&accusation.target) && now >= evidence.first_time + TIMING.fault_confirmation_time
-                }
+                Fault::Stalled => workers.contains(id) && now >= evidence.first_time + TIMING.fault_confirmation_time,
                 _ => persists,
             }
         };
-        self.evidence.iter().filter(is_confirmed).map(|(accusation, _)| *accusation).collect()
-    }
-
-    /// When the workers are split, each side accuses the other. The most accused worker is cordoned first, and from then
-    /// on only those who cannot reach a cordoned worker are believed. So the workers that remain can reach each other.
-    fn cordon_unreachable(&mut self, now: Duration, workers: &BTreeSet<WorkerId>, accusations: &[Accusation]) {
-        loop {
-            let is_cut_off = |accusation: &&Accusation| self.get_fault(accusation.target) == Some(Fault::Unreachable);
-            let reporters = self.evidence.keys().filter(is_cut_off).filter_map(|accusation| accusation.reporter);
-            let believed: BTreeSet<_> = reporters.filter(|id| !self.is_disqualified(*id)).collect();
-            let is_believed = |id: WorkerId| {
-                workers.contains(&id) && !self.is_disqualified(id) && (believed.is_empty() || believed.contains(&id))
-            };
-            let count_accusers = |target: &WorkerId| {
-                let first = Accusation { target: *target, fault: Fault::Unreachable, reporter: None };
-                self.evidence.range(first..=Accusation { reporter: Some(WorkerId(u64::MAX)), ..first }).count()
-            };
-            // A worker of the larger side may not have used a broken link yet. Those of the smaller side accuse more workers.
-            let mut report_counts = BTreeMap::<WorkerId, usize>::new();
-            for reporter in self.evidence.keys().filter_map(|accusation| accusation.reporter) {
-                *report_counts.entry(reporter).or_default() += 1;
-            }
-            let rank_worker = |id: &WorkerId| (count_accusers(id), report_counts.get(id).copied());
-            // The smaller side may have noticed the split first, so the evidence against it gets time to be confirmed.
-            let is_outvoted = |accusation: &Accusation| {
-                believed.is_empty()
-                    && now < self.evidence[accusation].first_time + 2 * TIMING.fault_confirmation_time
-                    && accusation.reporter.is_some_and(|id| rank_worker(&id) > rank_worker(&accusation.target))
-            };
-            let targets = accusations
-                .iter()
-                .filter(|accusation| accusation.reporter.is_some_and(is_believed) && !is_outvoted(accusation));
-            let targets = targets.map(|accusation| accusation.target).filter(|id| !self.is_disqualified(*id));
-            let Some(target) = targets.max_by_key(rank_worker) else { return };
-            self.start_cordon(now, target, Fault::Unreachable);
-        }
-    }
-
-    /// Returns whether the worker `id` is cordoned for being unreachable or for worse, so that its links do not matter.
-    fn is_disqualified(&self, id: WorkerId) -> bool {
-        self.get_fault(id).is_some_and(|fault| fault <= Fault::Unreachable)
+        self.evidence.iter().filter(is_confirmed).map(|(key, _)| *key).collect()
     }
 
     fn end_cordons(&mut self, now: Duration, workers: &BTreeSet<WorkerId>) {
-        self.evidence.retain(|accusation, _| {
-            let cordon = self.cordons.get(&accusation.target);
-            !is_about_work(accusation.fault) || cordon.is_none_or(|cordon| accusation.fault < cordon.fault)
+        self.evidence.retain(|(id, fault), _| {
+            !is_about_work(*fault) || self.cordons.get(id).is_none_or(|cordon| *fault < cordon.fault)
         });
         let is_due = |cordon: &Cordon| now + cordon.inherited_duration >= cordon.start_time + cordon.min_duration;
         self.remove_cordons(now, |id, cordon| is_due(cordon) && !workers.contains(id));
@@ -342,16 +228,14 @@ impl FailureDetector {
         self.remove_cordons(now, |id, cordon| is_due(id, cordon) && recovered.contains(id));
     }
 
-    /// Returns the cordoned workers that have passed a probe and have no evidence against them.
+    /// Returns the cordoned workers that have passed a probe and have no evidence of a fault.
     pub(crate) fn list_recovered(&self, now: Duration) -> BTreeSet<WorkerId> {
-        let accused = self.evidence.keys().filter(|accusation| {
-            !is_about_work(accusation.fault) && accusation.reporter.is_none_or(|id| !self.is_disqualified(id))
-        });
-        let accused: BTreeSet<WorkerId> = accused.map(|accusation| accusation.target).collect();
+        let current_evidence = self.evidence.keys().filter(|(_, fault)| !is_about_work(*fault));
+        let faulty_workers = BTreeSet::from_iter(current_evidence.map(|(id, _)| *id));
         let has_passed = |cordon: &Cordon| cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
         self.cordons
             .iter()
-            .filter(|(id, cordon)| has_passed(cordon) && !accused.contains(id) && !self.is_cordoned_and_cut_off(**id))
+            .filter(|(id, cordon)| has_passed(cordon) && !faulty_workers.contains(id))
             .map(|(id, _)| *id)
             .collect()
     }

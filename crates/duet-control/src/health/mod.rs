@@ -1,9 +1,10 @@
 //! How an operator finds a worker that is alive but does not do its work, and how calls avoid a broken link.
 //!
-//! The primary runs the [`FailureDetector`], and each worker one [`RouteSelector`] for each operator. Both call work late
-//! only if it takes several times as long as the same work elsewhere, so a cluster that is slow as a whole has no faults.
+//! The primary runs the [`FailureDetector`] and the [`LinkTable`], and each worker one [`RouteSelector`] for each operator.
+//! Work is late only if it takes several times as long as the same work elsewhere, so a cluster that is slow as a whole has no faults.
 
 mod detector;
+mod links;
 mod routes;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use detector::FailureDetector;
+pub use links::{Candidate, LinkReport, LinkTable};
 pub use routes::{LinkState, Route, RouteSelector};
 use serde::Serialize;
 
@@ -34,6 +36,13 @@ pub enum Fault {
     SlowEvaluation,
     /// Its tasks fail far more often than its peers'.
     TaskFailed,
+}
+
+impl Fault {
+    /// Returns whether the [`LinkTable`] decides this fault.
+    pub fn is_link_fault(self) -> bool {
+        matches!(self, Self::Unreachable | Self::PeerUnreachable)
+    }
 }
 
 /// The length of a worker's latest cordon. The worker keeps it for the next primary.

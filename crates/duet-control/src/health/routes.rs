@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::{Member, TIMING, WorkerId};
+use crate::{LinkReport, Member, TIMING, WorkerId};
 
 /// A call is late when it has taken this many times the usual latency of its method.
 const HEDGE_FACTOR: u32 = 4;
@@ -52,6 +52,10 @@ pub struct RouteSelector {
     latencies: BTreeMap<&'static str, VecDeque<Duration>>,
     /// The end and the duration of each method's last attempt that succeeded or timed out.
     last_attempts: BTreeMap<&'static str, (Duration, Duration)>,
+    /// The first and the last time in the latest series of answers without a gap of `link_report_lifetime`.
+    answer_period: Option<(Duration, Duration)>,
+    /// Whether a link has lost its direct route since the last direct answer on any.
+    is_silent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,6 +65,8 @@ struct Link {
     answer_time: Option<Duration>,
     /// When a call was last late or refused.
     suspicion_time: Option<Duration>,
+    /// Whether the link is broken, and belongs in [`LinkReport::unreachable_workers`].
+    is_confirmed_broken: bool,
 }
 
 impl LinkState {
@@ -73,7 +79,7 @@ impl LinkState {
         }
     }
 
-    /// Returns whether nothing speaks against the direct route.
+    /// Returns whether the direct route is not known to be late or broken.
     pub fn is_working(self) -> bool {
         matches!(self, Self::Working | Self::Checking)
     }
@@ -81,6 +87,10 @@ impl LinkState {
     /// Returns whether a check may soon yield another route.
     pub fn is_undecided(self) -> bool {
         matches!(self, Self::Checking | Self::Late)
+    }
+
+    fn lacks_direct_route(self) -> bool {
+        matches!(self, Self::Broken | Self::Rerouted(Route::Proxy(_) | Route::Coordinator(_)))
     }
 }
 
@@ -92,7 +102,38 @@ impl RouteSelector {
 
     /// Sets the state of the link to `id`, and returns the previous one.
     pub fn set_state(&mut self, id: WorkerId, state: LinkState) -> LinkState {
-        std::mem::replace(&mut self.links.entry(id).or_default().state, state)
+        let link = self.links.entry(id).or_default();
+        link.is_confirmed_broken &= state == LinkState::Broken;
+        self.is_silent |= state.lacks_direct_route();
+        std::mem::replace(&mut link.state, state)
+    }
+
+    /// Includes the link to `id` in the reports, for as long as it is [`LinkState::Broken`].
+    pub fn confirm_broken_link(&mut self, id: WorkerId) {
+        self.links.entry(id).and_modify(|link| link.is_confirmed_broken = link.state == LinkState::Broken);
+    }
+
+    /// Returns the report of a worker that has these routes to its own operator, and `peer_routes` to its `peer_neighbors`.
+    pub fn create_report(&self, now: Duration, peer_routes: &Self, peer_neighbors: Vec<WorkerId>) -> LinkReport {
+        let is_answering = |id: &WorkerId| {
+            let link = peer_routes.get_link(*id);
+            !link.state.lacks_direct_route()
+                && link.answer_time.is_some_and(|time| now < time + TIMING.link_report_lifetime)
+        };
+        let answering_peers = Vec::from_iter(peer_neighbors.iter().copied().filter(is_answering));
+        LinkReport {
+            unreachable_workers: self
+                .links
+                .iter()
+                .filter(|(_, link)| link.is_confirmed_broken)
+                .map(|(id, _)| *id)
+                .collect(),
+            silent_peers: if peer_routes.is_silent && answering_peers.is_empty() { peer_neighbors } else { Vec::new() },
+            answering_peers,
+            has_stable_peers: peer_routes
+                .answer_period
+                .is_some_and(|(first, last)| last >= first + TIMING.ping_timeout),
+        }
     }
 
     /// Returns the number of links whose direct route does not work.
@@ -101,9 +142,9 @@ impl RouteSelector {
     }
 
     /// Returns how many of the workers after this one in the directory it should probe. Broken links come in groups, so
-    /// each one that is found widens the search.
-    pub fn choose_probe_count(&self) -> usize {
-        (MIN_PROBE_COUNT * (1 + self.count_faulty_links())).min(MAX_PROBE_COUNT)
+    /// each one that is found widens the search, and so does each of `cordon_count` workers that are cordoned for their links.
+    pub fn choose_probe_count(&self, cordon_count: usize) -> usize {
+        (MIN_PROBE_COUNT * (1 + self.count_faulty_links() + cordon_count)).min(MAX_PROBE_COUNT)
     }
 
     /// Counts a call to `id` as in progress.
@@ -123,12 +164,11 @@ impl RouteSelector {
 
     /// Records that `id` has answered a call or a ping.
     pub fn record_answer(&mut self, now: Duration, id: WorkerId) {
-        self.links.entry(id).or_default().answer_time = Some(now);
-    }
-
-    /// Returns when `id` last answered a call or a ping.
-    pub fn get_answer_time(&self, id: WorkerId) -> Option<Duration> {
-        self.get_link(id).answer_time
+        let link = self.links.entry(id).or_default();
+        link.answer_time = Some(now);
+        self.is_silent &= link.state.lacks_direct_route();
+        let period = self.answer_period.filter(|(_, last)| now < *last + TIMING.link_report_lifetime);
+        self.answer_period = Some((period.map_or(now, |(first, _)| first), now));
     }
 
     /// Returns when the link to `id` must be checked if a call that has waited since `start_time` still waits.

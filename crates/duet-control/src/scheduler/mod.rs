@@ -41,8 +41,8 @@ pub use timeline::Timeline;
 
 use crate::aggregation::ReducePlan;
 use crate::{
-    Admission, Event, FailureDetector, KeyWindow, Registration, Release, RoundStatus, Session, ShardBuild, TIMING,
-    WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
+    Admission, Event, FailureDetector, KeyWindow, LinkTable, Registration, Release, RoundStatus, Session, ShardBuild,
+    TIMING, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad, WorkerState,
 };
 
 /// The least time between two scans of all blobs.
@@ -119,6 +119,7 @@ pub struct Scheduler {
     join_time: Duration,
     membership: Membership,
     health: FailureDetector,
+    links: LinkTable,
     roles: RoleBalancer,
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
@@ -141,6 +142,7 @@ impl Scheduler {
     /// Returns a scheduler that knows no workers. `multiset_key` must be the one that its workers use.
     pub fn new(party: Party, policy: Policy, multiset_key: Secret, now: Duration) -> Self {
         Self {
+            links: LinkTable::new(party, policy.copy_count, now),
             party,
             policy,
             start_time: now,
@@ -240,7 +242,8 @@ impl Scheduler {
                         }
                     }
                 }
-                Event::Fault(target, fault) => self.record_fault(now, id, target, fault),
+                Event::Fault(target, fault) => self.record_fault(now, target, fault),
+                Event::Links(report) => self.links.record_report(now, id, report),
                 Event::WrongCheck(target) => self.record_wrong_check(now, target),
                 Event::Released(release) => self.add_reported_release(id, release),
                 Event::ReleaseRecorded(round) => self.add_durable_release(id, round),

@@ -8,7 +8,7 @@ use duet_ledger::Chain;
 use super::membership::Worker;
 use super::roles::estimate_serving_share;
 use super::{Conditions, Scheduler};
-use crate::{Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
+use crate::{Candidate, Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
 
 /// Something about one worker that an administrator should be told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,16 +26,15 @@ pub enum Notice {
 }
 
 impl Scheduler {
-    /// Records that the worker `reporter` has observed `fault` in the worker `target`. The scheduler names the target as
-    /// the reporter of what it has found itself.
-    pub(super) fn record_fault(&mut self, now: Duration, reporter: WorkerId, target: WorkerId, fault: Fault) {
+    /// Records one observation of `fault` in the worker `target`.
+    pub(super) fn record_fault(&mut self, now: Duration, target: WorkerId, fault: Fault) {
         if fault == Fault::WrongResult {
             if !self.aggregation.record_wrong_result(now, target) {
                 return;
             }
             self.add_notice(target, Notice::WrongResult);
         }
-        self.health.record_report(now, reporter, target, fault);
+        self.health.record_fault(now, target, fault);
     }
 
     /// Records a wrong check of `target`. A check decodes its keys anew, so unlike a pass it repeats no earlier error.
@@ -46,7 +45,7 @@ impl Scheduler {
 
     /// Records the `workers` that the scheduler itself has proved to have erred.
     pub(super) fn record_wrong_results(&mut self, now: Duration, workers: Vec<WorkerId>) {
-        workers.into_iter().for_each(|id| self.record_fault(now, id, id, Fault::WrongResult));
+        workers.into_iter().for_each(|id| self.record_fault(now, id, Fault::WrongResult));
     }
 
     /// Records that the worker `id` was late with its share of the next version's round. One delay can have its cause in
@@ -111,9 +110,14 @@ impl Scheduler {
         for (id, _) in workers.iter().filter(|(_, worker)| worker.deferred_fault.is_some()) {
             self.health.record_probe(now, *id);
         }
+        let describe_worker = |(&id, worker): (&WorkerId, &Worker)| {
+            let (is_draining, has_space) = (worker.is_draining, worker.load.has_space);
+            (id, Candidate { fault: self.health.get_fault(id), is_draining, has_space })
+        };
+        let link_faults = self.links.find_faults(now, &workers.iter().map(describe_worker).collect());
+        self.health.record_link_faults(now, &link_faults);
         self.health.update(now, &ids);
         let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
-        self.health.change_side(now, &candidates, self.party);
         self.health.shorten_cordons(now, &candidates, self.policy.copy_count);
         let enforced = self.select_enforced_cordons(now, &candidates);
         for id in ids {

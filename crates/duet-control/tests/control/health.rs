@@ -1,6 +1,6 @@
-//! The failure detector's verdicts and the route selector's choices, on times and reports that the test makes up.
+//! The failure detector's decisions and the route selector's choices, on times and reports that the test makes up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use duet_control::{
@@ -56,20 +56,6 @@ fn create_load(disk_time_ms: u32, stall_ms: u32) -> WorkerLoad {
     WorkerLoad { disk_time_ms, stall_ms, ..WorkerLoad::default() }
 }
 
-/// Worker 0 notices the end of each outage a second after the others.
-#[test]
-fn separate_short_outages_between_the_operators_cordon_nobody() {
-    let mut harness = Harness::new(4);
-    let create_load = |is_cut_off| WorkerLoad { is_cut_off, has_peer_answer: !is_cut_off, ..WorkerLoad::default() };
-    for _ in 0..10 {
-        harness.run_with_loads(SECOND, |number| create_load(number == 0));
-        harness.run_with_loads(2 * SECOND, |_| create_load(false));
-        assert_eq!(harness.list_faults(), []);
-    }
-    harness.run_with_loads(4 * SECOND, |number| create_load(number == 0));
-    assert_eq!(harness.list_faults(), [(0, Fault::PeerUnreachable)]);
-}
-
 #[test]
 fn a_time_far_above_the_peers_cordons_a_worker_once_it_persists() {
     let mut harness = Harness::new(5);
@@ -90,20 +76,6 @@ fn a_worker_that_is_late_before_and_after_a_timeout_is_cordoned_at_once() {
     harness.workers.insert(WorkerId(0));
     harness.run_with_loads(TIMING.report_interval, get_load);
     assert_eq!(harness.list_faults(), [(0, Fault::Stalled)]);
-}
-
-#[test]
-fn a_worker_that_was_unreachable_because_it_had_stopped_returns_without_a_cordon() {
-    let mut harness = Harness::new(3);
-    harness.run_for(3 * SECOND, |detector, now, _| {
-        detector.record_report(now, WorkerId(1), WorkerId(0), Fault::Unreachable)
-    });
-    assert_eq!(harness.list_faults(), [(0, Fault::Unreachable)]);
-    harness.workers.remove(&WorkerId(0));
-    harness.run_for(TIMING.report_interval, |_, _, _| {});
-    harness.workers.insert(WorkerId(0));
-    harness.run_for(TIMING.report_interval, |_, _, _| {});
-    assert_eq!(harness.list_faults(), []);
 }
 
 #[test]
@@ -217,47 +189,6 @@ fn the_least_harmful_cordons_are_deferred_to_keep_enough_workers() {
     assert_eq!([1, 2, 3, 4, 5].map(select), [vec![0, 1, 2], vec![0, 1], vec![1], vec![], vec![]]);
 }
 
-/// Each worker probes as the server's do: some active successors, the first worker that is cut off, and whatever has
-/// not answered since. It reports only with a neighbor on its own side as a witness, who also lets it pass its probe.
-#[test]
-fn of_any_split_exactly_one_side_remains() {
-    for seed in 0..100 {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (worker_count, side_count) = (rng.random_range(4..40), rng.random_range(2..=3));
-        let sides: Vec<u32> =
-            (0..worker_count).map(|index| rng.random_range(0..side_count) * u32::from(index > 1)).collect();
-        let mut harness = Harness::new(worker_count);
-        let mut routes = Vec::from_iter(sides.iter().map(|_| RouteSelector::default()));
-        let mut start_times = BTreeMap::new();
-        harness.run_for(if side_count == 2 { 15 } else { 120 } * SECOND, |detector, now, id| {
-            let others = (1..worker_count).map(|offset| WorkerId((id.0 + offset) % worker_count));
-            let active: Vec<_> = others.filter(|other| detector.get_fault(*other).is_none()).collect();
-            let cut_off = (0..worker_count).map(WorkerId).find(|other| detector.get_fault(*other).is_some());
-            let is_across = |other: &WorkerId| sides[other.0 as usize] != sides[id.0 as usize];
-            let routes = &mut routes[id.0 as usize];
-            let probe_count = if now.subsec_nanos() == 0 { routes.choose_probe_count() } else { 0 };
-            for target in active.iter().copied().take(probe_count).chain(cut_off).filter(is_across) {
-                routes.set_state(target, LinkState::Late);
-                start_times.entry((id, target)).or_insert(now + rng.random_range(2..4) * SECOND);
-            }
-            let has_witness = !active.iter().all(is_across);
-            if has_witness {
-                detector.record_probe(now, id);
-            }
-            for (&(_, target), &start_time) in start_times.range((id, WorkerId(0))..(id, WorkerId(u64::MAX))) {
-                if has_witness && now >= start_time {
-                    detector.record_report(now, id, target, Fault::Unreachable);
-                }
-            }
-        });
-        let is_cordoned = |number: usize| harness.detector.get_fault(WorkerId(number as u64)).is_some();
-        let survivor = (0..sides.len()).find(|number| !is_cordoned(*number)).unwrap();
-        for (number, side) in sides.iter().enumerate() {
-            assert_eq!(is_cordoned(number), *side != sides[survivor], "seed {seed}, worker {number} of {sides:?}");
-        }
-    }
-}
-
 #[test]
 fn the_hedge_delay_follows_the_usual_latency_and_ignores_a_few_outliers() {
     let mut routes = RouteSelector::default();
@@ -321,55 +252,4 @@ fn a_majority_of_slow_disks_is_cordoned_beside_enough_healthy_ones() {
     harness.run_with_loads(60 * SECOND, |number| create_load(if number < 3 { 30_000 } else { 20 }, 0));
     let expected = [0, 1, 2].map(|number| (number, Fault::SlowDisk));
     assert_eq!(harness.list_faults(), expected, "the slow majority is not cordoned");
-}
-
-/// Workers 0 and 1 notice the split one report before the other five.
-#[test]
-fn a_split_keeps_the_larger_side() {
-    let mut harness = Harness::new(7);
-    harness.run_for(15 * SECOND, |detector, now, id| {
-        if id.0 < 2 || now > TIMING.report_interval {
-            let targets = (0..7).filter(|number| (*number < 2) != (id.0 < 2));
-            targets.for_each(|number| detector.record_report(now, id, WorkerId(number), Fault::Unreachable));
-        }
-    });
-    let expected = [0, 1].map(|number| (number, Fault::Unreachable));
-    assert_eq!(harness.list_faults(), expected, "the larger side is cordoned");
-}
-
-#[test]
-fn a_split_keeps_its_larger_side_although_one_of_its_workers_reports_nothing() {
-    let (mut detector, workers) = (FailureDetector::default(), (0..5).map(WorkerId).collect());
-    for now in (0..40).map(|step| Duration::from_millis(250 * step)) {
-        for (smaller, larger) in
-            [0, 1].into_iter().flat_map(|id| [2, 3, 4].map(|other| (WorkerId(id), WorkerId(other))))
-        {
-            detector.record_report(now, smaller, larger, Fault::Unreachable);
-            if larger != WorkerId(2) && now >= SECOND / 2 {
-                detector.record_report(now, larger, smaller, Fault::Unreachable);
-            }
-        }
-        detector.update(now, &workers);
-    }
-    assert_eq!([0, 1, 2, 3, 4].map(|id| detector.get_fault(WorkerId(id)).is_some()), [true, true, false, false, false]);
-}
-
-mod known_issues {
-    use super::*;
-
-    /// Worker 0 never gets an answer. Every 3 s it has a new neighbor, whose link counts as working until it is checked.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the worker that is cut off is not cordoned")]
-    fn a_worker_that_is_cut_off_is_cordoned_while_its_neighbors_change() {
-        let mut harness = Harness::new(4);
-        for is_cut_off in [true, false].repeat(10) {
-            harness.run_with_loads(3 * SECOND / 2, |number| WorkerLoad {
-                is_cut_off: is_cut_off && number == 0,
-                has_peer_answer: number != 0,
-                ..WorkerLoad::default()
-            });
-        }
-        assert_eq!(harness.list_faults(), [(0, Fault::PeerUnreachable)], "the worker that is cut off is not cordoned");
-    }
 }

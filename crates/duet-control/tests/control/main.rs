@@ -14,6 +14,7 @@ mod fuzzer;
 mod health;
 mod key_schedule;
 mod leadership;
+mod links;
 mod passes;
 mod pauses;
 mod pending;

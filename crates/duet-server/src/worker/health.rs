@@ -14,7 +14,7 @@ use super::view::View;
 
 /// One block, which costs a disk little more than the syncs.
 const IDLE_PROBE_BYTES: usize = 4 << 10;
-/// A small segment, so that a disk whose bandwidth is capped does not pass.
+/// A small segment, so that a disk or a link whose bandwidth is capped does not pass.
 const RECOVERY_PROBE_BYTES: usize = 2 << 20;
 
 /// Keeps the disk's time current while nothing is written, and tells the primary when a cordoned worker has recovered.
@@ -46,10 +46,11 @@ impl SelfTest {
     async fn run_probes(&self) -> Infallible {
         loop {
             tokio::time::sleep(TIMING.probe_interval).await;
-            if self.view.get_state().get_fault().is_some() {
-                let (is_written, is_reachable) =
-                    tokio::join!(self.store.probe_disk(RECOVERY_PROBE_BYTES), self.network.probe_inbound_link());
-                if is_written && is_reachable {
+            if let Some(fault) = self.view.get_state().get_fault() {
+                // The other side of a split reaches no active worker, so the table of links replaces the transfer.
+                let probe_links =
+                    async { fault.is_link_fault() || self.network.probe_transfer(RECOVERY_PROBE_BYTES).await };
+                if tokio::join!(self.store.probe_disk(RECOVERY_PROBE_BYTES), probe_links) == (true, true) {
                     self.events.push(Event::ProbePassed, false);
                 }
             } else if self.store.is_out_of_space() {
@@ -63,8 +64,7 @@ impl SelfTest {
 
 /// Returns what a worker with this `state` and `store` states about itself in a check-in.
 pub(super) fn get_condition(state: WorkerState, store: &BlobStore) -> WorkerCondition {
-    let is_in_service = state != WorkerState::Draining
-        && !state.get_fault().is_some_and(|fault| matches!(fault, Fault::Unreachable | Fault::PeerUnreachable));
+    let is_in_service = state != WorkerState::Draining && !state.get_fault().is_some_and(Fault::is_link_fault);
     // A probe follows a write after at most two intervals.
     let has_working_disk =
         store.has_written_within(3 * TIMING.probe_interval) && store.get_disk_time() < TIMING.min_late_disk_time;

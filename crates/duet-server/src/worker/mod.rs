@@ -242,8 +242,7 @@ impl Shared {
         let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));
         let (view, events) = (Arc::<View>::default(), Arc::<EventQueue>::default());
         let metrics = Arc::new(WorkerMetrics::new(&monitor));
-        let network =
-            Arc::new(Network::new(identity.clone(), view.clone(), events.clone(), metrics.clone(), client.clone()));
+        let network = Arc::new(Network::new(identity.clone(), view.clone(), metrics.clone(), client.clone()));
         let clock = Arc::<Clock>::default();
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         let endpoints = &identity.deployment.get_profile(identity.party).endpoints;

@@ -190,7 +190,9 @@ impl PrimarySession {
                 reported_round = Some(round);
                 self.events.push(Event::ReleaseRecorded(round), false);
             }
-            let report = Report { session, load: self.measure_load(), events: self.events.take_batch() };
+            let mut events = self.events.take_batch();
+            events.push(Event::Links(self.network.create_link_report()));
+            let report = Report { session, load: self.measure_load(), events };
             self.uplink.call(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();
             self.update_readiness();
@@ -310,7 +312,6 @@ impl PrimarySession {
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
-            has_peer_answer: self.network.has_peer_answer(),
             lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
             upload_report,
             token_report,

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
 use crate::hung_disks::{get_next_version, get_worker_status};
+use crate::publication::set_down;
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES};
@@ -33,7 +34,7 @@ fn a_single_worker_without_outbound_links_is_cordoned() {
 }
 
 #[test]
-fn workers_that_are_cordoned_as_cut_off_accuse_nobody_during_an_outage_between_the_operators() {
+fn workers_that_are_cordoned_as_cut_off_displace_nobody_during_an_outage_between_the_operators() {
     assert_within_limit(WRONG_STATES, 0, |directory, has_trigger| {
         let (mut scenario, group) = start_blocked_group(directory, 2, &PARTIES);
         scenario.run_for(15);
@@ -167,70 +168,57 @@ fn an_upload_that_is_acked_at_the_start_of_a_zone_split_stops_no_round() {
     });
 }
 
-mod known_issues {
-    use super::*;
-    use crate::publication::set_down;
+/// The trigger stops the primary a second after two workers have lost their outbound links.
+#[test]
+fn a_new_primary_cordons_workers_without_outbound_links_in_time() {
+    assert_within_limit(WRONG_STATES, 8, |directory, has_trigger| {
+        let (mut scenario, group) = start_blocked_group(directory, 2, &PARTIES);
+        scenario.run_for(1);
+        if has_trigger {
+            let primary = scenario.world.find_primary(Party::Leader).unwrap();
+            set_down(&mut scenario, &[primary], true);
+        }
+        scenario.run_for(4);
+        4 + count_wrong_seconds(&mut scenario, &group, 30)
+    });
+}
 
-    /// The helper loses 14 of 16 workers. The trigger also stops its coordinators, so the leader's directory stays old.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "healthy workers that are cordoned")]
-    fn the_loss_of_most_of_the_other_operators_nodes_cordons_nobody() {
-        assert_within_limit("healthy workers that are cordoned", 0, |directory, has_trigger| {
-            let mut scenario = Scenario::start(directory, Options { worker_count: 16, ..Options::default() });
-            scenario.run_for(FAULT_START_SECONDS);
-            let mut nodes = scenario.list_workers(Party::Helper).split_off(2);
-            if has_trigger {
-                nodes.extend(scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator));
-            }
-            set_down(&mut scenario, &nodes, true);
-            scenario.run_for(20);
-            let workers = scenario.list_workers(Party::Leader);
-            workers.into_iter().filter(|worker| scenario.get_cordon(*worker).is_some()).count() as u64
-        });
-    }
+/// Two of six workers cannot connect to the other four. In the control they cannot connect to the helper either.
+#[test]
+fn a_split_in_one_direction_keeps_the_larger_side() {
+    assert_within_limit(WRONG_STATES, 10, |directory, has_trigger| {
+        let (mut scenario, group) =
+            start_blocked_group(directory, 2, if has_trigger { &[Party::Leader] } else { &PARTIES });
+        count_wrong_seconds(&mut scenario, &group, 60)
+    });
+}
 
-    /// The trigger stops the primary a second after two workers have lost their outbound links.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds with a wrong set of cordons")]
-    fn a_new_primary_cordons_workers_without_outbound_links_in_time() {
-        assert_within_limit(WRONG_STATES, 8, |directory, has_trigger| {
-            let (mut scenario, group) = start_blocked_group(directory, 2, &PARTIES);
-            scenario.run_for(1);
-            if has_trigger {
-                let primary = scenario.world.find_primary(Party::Leader).unwrap();
-                set_down(&mut scenario, &[primary], true);
-            }
-            scenario.run_for(4);
-            4 + count_wrong_seconds(&mut scenario, &group, 30)
-        });
-    }
+/// Two of the larger side's three disks are full. In the control they are the smaller side's.
+#[test]
+fn a_split_keeps_a_side_with_disk_space() {
+    assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
+        let mut scenario = start_scenario(directory);
+        let workers = scenario.list_workers(Party::Leader);
+        let (larger_side, smaller_side) = workers.split_at(3);
+        scenario.set_disk_mode(if has_trigger { &larger_side[..2] } else { smaller_side }, DiskMode::Full);
+        scenario.cut_links(larger_side, smaller_side);
+        measure_publication_gap(&mut scenario)
+    });
+}
 
-    /// Two of the larger side's three disks are full. In the control they are the smaller side's.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds without a publication")]
-    fn a_split_keeps_a_side_with_disk_space() {
-        assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| {
-            let mut scenario = start_scenario(directory);
-            let workers = scenario.list_workers(Party::Leader);
-            let (larger_side, smaller_side) = workers.split_at(3);
-            scenario.set_disk_mode(if has_trigger { &larger_side[..2] } else { smaller_side }, DiskMode::Full);
-            scenario.cut_links(larger_side, smaller_side);
-            measure_publication_gap(&mut scenario)
-        });
-    }
-
-    /// Two of six workers cannot connect to the other four. In the control they cannot connect to the helper either.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds with a wrong set of cordons")]
-    fn a_split_in_one_direction_keeps_the_larger_side() {
-        assert_within_limit(WRONG_STATES, 10, |directory, has_trigger| {
-            let (mut scenario, group) =
-                start_blocked_group(directory, 2, if has_trigger { &[Party::Leader] } else { &PARTIES });
-            count_wrong_seconds(&mut scenario, &group, 60)
-        });
-    }
+/// The helper loses 14 of 16 workers. The trigger also stops its coordinators, so the leader's directory stays old.
+#[test]
+fn the_loss_of_most_of_the_other_operators_nodes_cordons_nobody() {
+    assert_within_limit("healthy workers that are cordoned", 0, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { worker_count: 16, ..Options::default() });
+        scenario.run_for(FAULT_START_SECONDS);
+        let mut nodes = scenario.list_workers(Party::Helper).split_off(2);
+        if has_trigger {
+            nodes.extend(scenario.world.topology.list_nodes(Party::Helper, Role::Coordinator));
+        }
+        set_down(&mut scenario, &nodes, true);
+        scenario.run_for(20);
+        let workers = scenario.list_workers(Party::Leader);
+        workers.into_iter().filter(|worker| scenario.get_cordon(*worker).is_some()).count() as u64
+    });
 }

@@ -23,7 +23,7 @@ const PROXY_CANDIDATE_COUNT: usize = 3;
 /// A padded ping may take this many times the delay of a small one, because a congested link drops some of its packets.
 const PADDED_PING_FACTOR: u32 = 5;
 
-/// What the neighbors say about a worker.
+/// The result of pinging a worker through proxies.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ProxySearch {
     Found(Route),
@@ -34,7 +34,7 @@ pub(super) enum ProxySearch {
 }
 
 impl Network {
-    /// Returns whether nothing speaks against the direct link to the worker `id` of this operator.
+    /// Returns whether the direct link to the worker `id` of this operator is not known to be late or broken.
     pub(crate) fn is_link_working(&self, id: WorkerId) -> bool {
         self.get_state((Side::Own, id)).is_working()
     }
@@ -97,7 +97,7 @@ impl Network {
 
     /// Returns the routes through workers for `link`. One proxy is in this worker's zone if possible, because a split
     /// between zones can cut off all neighbors.
-    pub(super) fn list_proxies(&self, link: Link) -> Vec<Route> {
+    fn list_proxies(&self, link: Link) -> Vec<Route> {
         let is_candidate = |member: &Member| (Side::Own, member.id) != link;
         let is_local = |info: &WorkerInfo| info.shares_zone(&self.identity.info);
         let mut proxies = self.list_neighbors(Side::Own, is_candidate);
@@ -142,10 +142,9 @@ impl Network {
                 match self.maintain_route(link).await {}
             }
         };
-        // The pings to a worker that is cut off continue, because they show which side of a split this worker is on.
-        let is_relevant = |state| {
-            matches!(state, WorkerState::Active | WorkerState::Draining | WorkerState::Cordoned(Fault::Unreachable))
-        };
+        // The checks of a worker that is cordoned for its links continue, because the primary's table of links needs them.
+        let is_relevant =
+            |state: WorkerState| state.get_fault().is_none() || side == Side::Own && has_link_fault(state);
         let wait_for_removal = wait_for_value(self.view.select_directory(side), |directory| {
             (!directory.get_member(id).is_some_and(|member| is_relevant(member.state))).then_some(())
         });
@@ -163,20 +162,18 @@ impl Network {
         loop {
             let next_time = Instant::now() + TIMING.link_retry_delay;
             let request = BulkPing { padding: Padding::new(true) };
-            let state = if self.ping(link, Route::Socket, request, self.get_ping_delay(side)).await {
-                LinkState::Rerouted(Route::Socket)
-            } else {
-                match self.find_proxy(link).await {
-                    ProxySearch::Found(proxy) => LinkState::Rerouted(proxy),
-                    search => {
-                        if search == ProxySearch::TargetUnreachable && side == Side::Own {
-                            self.events.report_fault(id, Fault::Unreachable);
-                        }
-                        LinkState::Broken
-                    }
-                }
+            let search = match self.ping(link, Route::Socket, request, self.get_ping_delay(side)).await {
+                true => ProxySearch::Found(Route::Socket),
+                false => self.find_proxy(link).await,
             };
-            self.set_state(link, state);
+            self.set_state(
+                link,
+                if let ProxySearch::Found(route) = search { LinkState::Rerouted(route) } else { LinkState::Broken },
+            );
+            // Without a proxy's answer the cause can be this worker's load, unless its links are known to be faulty.
+            if search == ProxySearch::TargetUnreachable || has_link_fault(self.view.get_state()) {
+                self.update_routes(side, |routes, _| routes.confirm_broken_link(id));
+            }
             sleep_until(next_time).await;
         }
     }
@@ -234,11 +231,14 @@ impl Network {
     }
 }
 
+pub(super) fn has_link_fault(state: WorkerState) -> bool {
+    state.get_fault().is_some_and(Fault::is_link_fault)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use duet_control::Event;
     use duet_protocol::{Party, Payload};
     use duet_transport::{Client, EncodedCall, RpcError};
     use futures::FutureExt;
@@ -272,6 +272,6 @@ mod tests {
         shared.view.set_directory(Arc::new(directory));
 
         timeout(TIMING.probe_interval, shared.network.check_link((Side::Own, target))).await.unwrap_err();
-        assert_eq!(shared.events.take().first(), Some(&Event::Fault(target, Fault::Unreachable)));
+        assert_eq!(shared.network.create_link_report().unreachable_workers, [target]);
     }
 }

@@ -20,7 +20,6 @@ use tokio::time::Instant;
 use crate::Failure;
 use crate::api::{BulkPing, Ping, ProxiedCall};
 use crate::monitor::WorkerMetrics;
-use crate::worker::events::EventQueue;
 use crate::worker::view::View;
 use crate::worker::{Identity, route};
 
@@ -35,7 +34,6 @@ type Link = (Side, WorkerId);
 pub(crate) struct Network {
     identity: Arc<Identity>,
     view: Arc<View>,
-    events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
     client: Client,
     start_time: Instant,
@@ -48,18 +46,11 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub(crate) fn new(
-        identity: Arc<Identity>,
-        view: Arc<View>,
-        events: Arc<EventQueue>,
-        metrics: Arc<WorkerMetrics>,
-        client: Client,
-    ) -> Self {
+    pub(crate) fn new(identity: Arc<Identity>, view: Arc<View>, metrics: Arc<WorkerMetrics>, client: Client) -> Self {
         let (check_sender, check_receiver) = mpsc::unbounded_channel();
         Self {
             identity,
             view,
-            events,
             metrics,
             client,
             start_time: Instant::now(),

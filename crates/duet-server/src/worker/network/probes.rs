@@ -1,17 +1,17 @@
-//! Tests the links that no call is using, and this worker's own reachability.
+//! Tests the links that no call is using, and summarizes all links for the primary.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::{AddressInUse, Fault, LinkState, Route, TIMING, WorkerState};
+use duet_control::{AddressInUse, LinkReport, LinkState, TIMING, WorkerInfo};
 use duet_protocol::http::ErrorCode;
 use duet_transport::{Padding, Side};
 use tokio::time::sleep;
 
 use super::Network;
-use super::links::ProxySearch;
+use super::links::has_link_fault;
 use crate::Failure;
-use crate::api::Ping;
+use crate::api::{BulkPing, Ping};
 
 impl Network {
     /// Checks the links that calls have found in doubt, and a few others periodically. Without those, an operator that
@@ -48,18 +48,19 @@ impl Network {
             && states.iter().all(|state| matches!(state, LinkState::Late | LinkState::Broken))
     }
 
-    /// Returns whether a neighbor in the other operator has answered within `peer_answer_lifetime`.
-    pub(crate) fn has_peer_answer(&self) -> bool {
-        let neighbors = self.list_neighbors(Side::Peer, |_| true);
-        let routes = self.peer_routes.borrow();
-        let answer_time = neighbors.iter().filter_map(|neighbor| routes.get_answer_time(neighbor.get_id())).max();
-        answer_time.is_some_and(|time| self.get_time() < time + TIMING.peer_answer_lifetime)
+    /// Returns this worker's row of the primary's table of links.
+    pub(crate) fn create_link_report(&self) -> LinkReport {
+        let neighbors = self.list_neighbors(Side::Peer, |_| true).iter().map(WorkerInfo::get_id).collect();
+        self.own_routes.borrow().create_report(self.get_time(), &self.peer_routes.borrow(), neighbors)
     }
 
-    /// Returns whether a neighbor can connect to this worker.
-    pub(crate) async fn probe_inbound_link(&self) -> bool {
-        let link = (Side::Own, self.identity.id);
-        matches!(self.search_proxies(link, self.list_proxies(link)).await, ProxySearch::Found(_))
+    /// Returns whether `size_bytes` reach a neighbor and return within `probe_interval`.
+    pub(crate) async fn probe_transfer(&self, size_bytes: usize) -> bool {
+        let Some(neighbor) = self.list_neighbors(Side::Own, |_| true).first().map(WorkerInfo::get_id) else {
+            return true;
+        };
+        let request = BulkPing { padding: Padding::with_size(size_bytes) };
+        self.call_worker(Side::Own, neighbor, request, TIMING.probe_interval).await.is_ok()
     }
 
     /// Fails if another process answers for this worker's address. Silence proves nothing, because not every network lets
@@ -72,31 +73,26 @@ impl Network {
         }
     }
 
-    /// Everyone also probes one worker that is cut off, if there is one. The primary believes only those who cannot reach it.
+    /// Probes the next active workers in the directory. It also probes the first worker that is cordoned for its links,
+    /// which tells the primary which workers are in the partition of that one, or the next few if it is cordoned itself.
     fn probe_own_operator(&self) {
         let directory = self.view.get_directory(Side::Own);
-        let others = directory.rotate_members(directory.locate_member(self.identity.id));
-        let successors = others.filter(|member| member.id != self.identity.id && member.is_active());
-        let cut_off = directory.members.iter().find(|member| member.state == WorkerState::Cordoned(Fault::Unreachable));
-        let cut_off = cut_off.filter(|member| member.id != self.identity.id);
-        let probe_count = self.own_routes.borrow().choose_probe_count();
-        for member in successors.take(probe_count).chain(cut_off) {
+        let own_index = directory.locate_member(self.identity.id);
+        let list_others = |index| directory.rotate_members(index).filter(|member| member.id != self.identity.id);
+        let cordon_count = list_others(0).filter(|member| has_link_fault(member.state)).count();
+        let probe_count = self.own_routes.borrow().choose_probe_count(cordon_count);
+        let (index, count) = if has_link_fault(self.view.get_state()) { (own_index, probe_count) } else { (0, 1) };
+        let cordoned = list_others(index).filter(|member| has_link_fault(member.state)).take(count);
+        for member in list_others(own_index).filter(|member| member.is_active()).take(probe_count).chain(cordoned) {
             self.request_check((Side::Own, member.id));
         }
     }
 
-    /// Probes one neighbor in the other operator, or all of them once a link has failed. If only proxies reach them, the
-    /// fault is this worker's.
+    /// Probes one neighbor in the other operator, or all of them once a link has failed.
     fn probe_peer_operator(&self) {
         let count = if self.peer_routes.borrow().count_faulty_links() == 0 { 1 } else { usize::MAX };
         for neighbor in self.list_neighbors(Side::Peer, |_| true).iter().take(count) {
             self.request_check((Side::Peer, neighbor.get_id()));
-        }
-        let states = self.list_peer_states();
-        let is_proxied = |state: &LinkState| matches!(state, LinkState::Rerouted(Route::Proxy(_)));
-        if states.iter().any(is_proxied) && states.iter().all(|state| is_proxied(state) || *state == LinkState::Broken)
-        {
-            self.events.report_fault(self.identity.id, Fault::PeerUnreachable);
         }
     }
 
