@@ -12,7 +12,7 @@ mod sums;
 
 use std::ops::Range;
 
-use self::key_bits::KeyBits;
+use self::key_bits::{KeyBits, MAX_BANKS};
 #[cfg(target_arch = "x86_64")]
 pub(super) use self::matrices::Matrices;
 pub(super) use self::matrices::{BitMatrices, Column, NibbleTables};
@@ -33,7 +33,7 @@ const QUAD_COLUMNS: usize = size_of::<QuadRecord>() / size_of::<Column>();
 #[derive(Default)]
 pub(crate) struct FetchScratch {
     selections: Selections,
-    key_bits: KeyBits,
+    key_bits: [KeyBits; MAX_BANKS],
     row_sums: MappedBlocks,
     quad_sums: MappedBlocks,
 }
@@ -82,11 +82,17 @@ impl Kernel for AnswerFetches<'_> {
                         return Err(Error::DamagedTable);
                     }
                 }
-                key_bits.transpose::<V>(selections.get_chunk(window_section, chunk_index), key_count, record_count);
+                let bits = selections.get_chunk(window_section, chunk_index);
+                KeyBits::transpose_banks::<V>(key_bits, bits, key_count, record_count);
                 row_sums.add_chunk(&chunks[chunk_index], &plan.row_orders[chunk_start / CHUNK_RECORDS], key_bits);
             }
             let quad_count = (end_row - first_row).div_ceil(QUAD_ROWS);
-            key_bits.transpose::<V>(selections.get_chunk(window_section, QUAD_ROWS), key_count, quad_count);
+            KeyBits::transpose_banks::<V>(
+                key_bits,
+                selections.get_chunk(window_section, QUAD_ROWS),
+                key_count,
+                quad_count,
+            );
             quad_sums.add_chunk(
                 bytemuck::cast_ref(&section.quads),
                 &plan.quad_orders[first_row / SECTION_ROWS],

@@ -6,7 +6,7 @@ use crate::blocks::BLOCKS_PER_LINE;
 use crate::field::reduce;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::tree::{Entry, GroupFormat, Prefetcher, Source, States};
-use crate::kernels::vector::{Vector, unroll};
+use crate::kernels::vector::{Vector, run_step, unroll};
 use crate::prg::Block;
 use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS, Section};
 use crate::slots::TABLE_COUNT;
@@ -19,8 +19,9 @@ const _: () = assert!(RECORDS_PER_BLOCK == ROWS_PER_LEAF && STEP_LEAVES == QUAD_
 const CHUNK_LINES: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK / BLOCKS_PER_LINE;
 const SECTION_LEAVES: usize = SECTION_ROWS / ROWS_PER_LEAF;
 
-/// The selection bits of one chunk, by key. One more cache line spreads the keys over the cache's sets.
-pub(super) type ChunkBits = [[[Block; BLOCKS_PER_LINE]; CHUNK_LINES + 1]; FETCH_BATCH_SIZE];
+/// One key's selection bits of one chunk. One more cache line spreads the keys over the cache's sets.
+pub(super) type KeyChunkBits = [Block; BLOCKS_PER_LINE * (CHUNK_LINES + 1)];
+pub(super) type ChunkBits = [KeyChunkBits; FETCH_BATCH_SIZE];
 /// The chunks of a section's rows, and then the chunk of its quads.
 type SectionBits = [ChunkBits; QUAD_ROWS + 1];
 
@@ -55,7 +56,7 @@ impl Selections {
             };
             let mut group = Group { source, prefetcher, first_key: index * V::WIDTH, tag_sums: V::zeroed() };
             for ((leaves, section), bits) in leaves.chunks(SECTION_LEAVES).zip(sections).zip(&mut *bits) {
-                group.expand_section(leaves, section, bits);
+                run_step!(V, group.expand_section(leaves, section, bits));
             }
             for (tag, sum) in tags.iter_mut().zip(group.tag_sums.to_blocks()) {
                 *tag ^= reduce(sum);
@@ -85,15 +86,14 @@ impl<V: Vector> Group<'_, V> {
     #[inline(always)]
     fn expand_section(&mut self, leaves: &[Entry], section: &Section, bits: &mut SectionBits) {
         let [low_roots, high_roots] = &section.root_halves;
-        let roots = low_roots.as_chunks::<STEP_LEAVES>().0.iter().zip(high_roots.as_chunks::<STEP_LEAVES>().0);
-        for (step, (entries, (low_roots, high_roots))) in
-            leaves.as_chunks::<STEP_LEAVES>().0.iter().zip(roots).enumerate()
-        {
+        let steps = leaves.as_chunks::<STEP_LEAVES>().0;
+        for step in 0..steps.len().min(SECTION_LEAVES / STEP_LEAVES) {
+            let entries = &steps[step];
             unroll!(leaf in [0, 1, 2, 3] {
                 self.prefetcher.prefetch_step();
                 let state = self.source.read_state(&entries[leaf]);
-                let [low, _] = state.multiply_halves(V::splat_half(low_roots[leaf]));
-                let [_, high] = state.multiply_halves(V::splat_half(high_roots[leaf]));
+                let [low, _] = state.multiply_halves(V::splat_half(low_roots[STEP_LEAVES * step + leaf]));
+                let [_, high] = state.multiply_halves(V::splat_half(high_roots[STEP_LEAVES * step + leaf]));
                 self.tag_sums = self.tag_sums.xor(low).xor(high);
             });
             let blocks = self.source.expand_entries(entries, [0, 1]);
@@ -102,9 +102,9 @@ impl<V: Vector> Group<'_, V> {
             let [quad_bits, _] = first_pair.interleave_integers::<8>(second_pair);
             unroll!(key in [0, 1, 2, 3] {
                 if key < V::WIDTH {
-                    let line = &mut bits[step / CHUNK_LINES][self.first_key + key][step % CHUNK_LINES];
+                    let line = &mut bits[step / CHUNK_LINES][self.first_key + key][step % CHUNK_LINES * BLOCKS_PER_LINE..];
                     unroll!(leaf in [0, 1, 2, 3] { blocks[2 * leaf].store_block(key, &mut line[leaf]) });
-                    quad_bits.store_block(key, &mut bits[QUAD_ROWS][self.first_key + key].as_flattened_mut()[step]);
+                    quad_bits.store_block(key, &mut bits[QUAD_ROWS][self.first_key + key][step]);
                 }
             });
         }

@@ -2,12 +2,12 @@
 
 use bytemuck::Zeroable;
 
-use super::key_bits::{KeyBits, get_word_index};
+use super::key_bits::{BANK_KEYS, KeyBits, MAX_BANKS, get_word_index};
 use super::matrices::{BitMatrices, Column, Matrices};
 use super::plan::ChunkOrder;
 use crate::blocks::{AlignedBlocks, CACHE_LINE_BYTES};
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::vector::Vector;
+use crate::kernels::vector::{Vector, unroll};
 use crate::prg::BLOCK_BYTES;
 use crate::serving::{CHUNK_RECORDS, RowRecord};
 use crate::slots::{SLOT_COUNT, TABLE_COUNT, TABLE_SIZE};
@@ -21,6 +21,7 @@ const READ_AHEAD_BYTES: usize = CHUNK_RECORDS * size_of::<RowRecord>();
 const SLICED_BYTES: usize = 8 * size_of::<Column>();
 /// Vectors of one octet that are held in registers while the terms pass by.
 const TILE_VECTORS: usize = 4;
+const BANK_OCTETS: usize = BANK_KEYS / 8;
 
 /// For each slot, each column of a record and each octet of keys, a sliced column.
 pub(super) struct Sums<'a, V, const COLUMNS: usize> {
@@ -28,7 +29,7 @@ pub(super) struct Sums<'a, V, const COLUMNS: usize> {
     octet_count: usize,
     /// For each term of a part, one sliced column.
     slices: AlignedBlocks,
-    matrices: [Matrices; MAX_PART_TERMS],
+    matrices: [[Matrices; MAX_PART_TERMS]; MAX_BANKS],
 }
 
 impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
@@ -51,7 +52,7 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         &mut self,
         records: &[[Column; COLUMNS]; CHUNK_RECORDS],
         order: &ChunkOrder,
-        key_bits: &KeyBits,
+        key_bits: &[KeyBits; MAX_BANKS],
     ) {
         let mut part_records = [&records[0]; MAX_PART_RECORDS];
         let (mut word_indices, mut part_bits) = ([0; MAX_PART_RECORDS], [0; MAX_PART_RECORDS]);
@@ -63,21 +64,25 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
                 for index in (MAX_PART_RECORDS..2 * MAX_PART_RECORDS).step_by(CACHE_LINE_BYTES / size_of::<u16>()) {
                     V::prefetch(offsets.as_ptr().wrapping_add(index));
                 }
-                let words = key_bits.get_table(slot / TABLE_SIZE);
+                let record_count = offsets.len().min(MAX_PART_RECORDS);
                 // The compiler vectorizes the first two loops only while they are separate.
-                for (record, &offset) in part_records.iter_mut().zip(offsets) {
-                    *record = &records[usize::from(offset) % CHUNK_RECORDS];
+                for index in 0..record_count {
+                    part_records[index] = &records[usize::from(offsets[index]) % CHUNK_RECORDS];
                 }
-                for (index, &offset) in word_indices.iter_mut().zip(offsets) {
-                    *index = get_word_index(offset);
+                for index in 0..record_count {
+                    word_indices[index] = get_word_index(offsets[index]);
                 }
-                for (bits, &index) in part_bits.iter_mut().zip(&word_indices[..offsets.len()]) {
-                    *bits = words[usize::from(index)];
-                }
-                let term_count = (offsets.len() / Self::TERM_RECORDS).min(MAX_PART_RECORDS / Self::TERM_RECORDS);
-                for term in 0..term_count {
-                    let bits = &part_bits[term * Self::TERM_RECORDS..];
-                    V::Matrices::build_matrices(bits, self.octet_count, &mut self.matrices[term]);
+                let term_count = record_count / Self::TERM_RECORDS;
+                for bank in 0..self.octet_count.div_ceil(BANK_OCTETS).min(MAX_BANKS) {
+                    let words = key_bits[bank].get_table(slot / TABLE_SIZE);
+                    for index in 0..record_count {
+                        part_bits[index] = words[usize::from(word_indices[index])];
+                    }
+                    let octet_count = self.octet_count - bank * BANK_OCTETS;
+                    for term in 0..term_count {
+                        let bits = &part_bits[term * Self::TERM_RECORDS..];
+                        V::Matrices::build_matrices(bits, octet_count, &mut self.matrices[bank][term]);
+                    }
                 }
                 for column in 0..COLUMNS {
                     self.slice_column(&part_records, term_count, column, &mut next_bytes);
@@ -127,14 +132,15 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         }
     }
 
-    /// Like [`add_column`](Self::add_column), for `OCTETS` octets from `first_octet`.
+    /// Like [`add_column`](Self::add_column), for `OCTETS` octets from `first_octet`, which are in one bank.
     #[inline(always)]
     fn add_terms<const OCTETS: usize>(&mut self, first_sum: usize, first_octet: usize, term_count: usize) {
         let sums =
             &mut self.vectors[(first_sum + first_octet) * Self::COLUMN_VECTORS..][..OCTETS * Self::COLUMN_VECTORS];
         let slices = &bytemuck::cast_slice::<_, V>(&self.slices)[..MAX_PART_TERMS * Self::COLUMN_VECTORS];
         // The minima tell the compiler that every index below is in bounds.
-        let (first_octet, term_count) = (first_octet.min(8 - OCTETS), term_count.min(MAX_PART_TERMS));
+        let (matrices, term_count) = (&self.matrices[first_octet / BANK_OCTETS], term_count.min(MAX_PART_TERMS));
+        let first_octet = (first_octet % BANK_OCTETS).min(BANK_OCTETS - OCTETS);
         // The sums of the next column, which the other slots may have pushed out of the L2 cache since the last chunk.
         let next_sums = sums.as_ptr().wrapping_add(self.octet_count * Self::COLUMN_VECTORS);
         for line in 0..OCTETS * SLICED_BYTES / CACHE_LINE_BYTES {
@@ -143,21 +149,21 @@ impl<'a, V: Vector, const COLUMNS: usize> Sums<'a, V, COLUMNS> {
         for tile in 0..Self::COLUMN_VECTORS / TILE_VECTORS {
             let mut tiles = [[V::zeroed(); TILE_VECTORS]; OCTETS];
             for octet in 0..OCTETS {
-                tiles[octet]
-                    .copy_from_slice(&sums[octet * Self::COLUMN_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]);
+                let first = octet * Self::COLUMN_VECTORS + tile * TILE_VECTORS;
+                unroll!(index in [0, 1, 2, 3] { tiles[octet][index] = sums[first + index] });
             }
             // Two terms at once, so that a back end with a three-way XOR uses it.
             for term in 0..term_count / 2 {
                 let slices = &slices[2 * term * Self::COLUMN_VECTORS + tile * TILE_VECTORS..];
-                add_products::<V, OCTETS, 2>(&mut tiles, &self.matrices[2 * term..], first_octet, slices);
+                add_products::<V, OCTETS, 2>(&mut tiles, &matrices[2 * term..], first_octet, slices);
             }
             if term_count % 2 == 1 {
                 let slices = &slices[(term_count - 1) * Self::COLUMN_VECTORS + tile * TILE_VECTORS..];
-                add_products::<V, OCTETS, 1>(&mut tiles, &self.matrices[term_count - 1..], first_octet, slices);
+                add_products::<V, OCTETS, 1>(&mut tiles, &matrices[term_count - 1..], first_octet, slices);
             }
             for octet in 0..OCTETS {
-                sums[octet * Self::COLUMN_VECTORS + tile * TILE_VECTORS..][..TILE_VECTORS]
-                    .copy_from_slice(&tiles[octet]);
+                let first = octet * Self::COLUMN_VECTORS + tile * TILE_VECTORS;
+                unroll!(index in [0, 1, 2, 3] { sums[first + index] = tiles[octet][index] });
             }
         }
     }
