@@ -41,6 +41,7 @@ mod fetch;
 mod field;
 mod huge_pages;
 mod kernels;
+mod lane_pairs;
 mod memory_checksum;
 mod memory_pool;
 mod pool;
@@ -87,7 +88,7 @@ pub const TILE_ROWS: usize = 1024;
 /// The most keys that an [`Evaluator`] adds in one pass over an accumulator. It is near full speed from 8 keys.
 pub const UPDATE_BATCH_SIZE: usize = 64;
 /// Keys in one call at which [`FetchEvaluator::answer_fetches`] reaches full speed.
-pub const FETCH_BATCH_SIZE: usize = 64;
+pub const FETCH_BATCH_SIZE: usize = 128;
 
 /// One row of the model, or a change to it. All arithmetic on lanes wraps.
 pub type Row = [i32; LANE_COUNT];

@@ -22,8 +22,8 @@ pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
 pub(crate) use update::{
-    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, TILE_LEAVES, add_key_buckets,
-    count_bucket_blocks, create_leaf_entry,
+    CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, TILE_LEAVES, add_key_buckets,
+    convert_totals, count_bucket_blocks,
 };
 use vector::Vector;
 

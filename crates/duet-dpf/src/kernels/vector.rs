@@ -22,6 +22,11 @@ pub(crate) trait Vector: Pod {
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
+    /// Returns the vector whose block `i` is `blocks[i % 2]`.
+    #[inline(always)]
+    fn splat_pair(blocks: &[Block; 2]) -> Self {
+        Self::load(blocks)
+    }
 
     /// Returns the vector unchanged, at no cost, but makes the compiler compute pinned values in program order.
     /// Left alone, it runs the AES rounds of one block back to back to save registers, which stalls the AES units.
@@ -68,10 +73,11 @@ pub(crate) trait Vector: Pod {
     fn add_integers<const BYTES: usize>(self, other: Self) -> Self;
     /// Returns the low 32 bits of the product of each two lanes.
     fn multiply_lanes(self, other: Self) -> Self;
-    /// Returns lane 0 of every block, then lane 1 of every block, and so on.
+    /// Returns lane 1 of every block, then lane 3 of every block, and then the same of `other`.
     #[inline(always)]
-    fn transpose_lanes(self) -> Self {
-        self
+    fn gather_odd_lanes(self, other: Self) -> Self {
+        let [low, high] = self.interleave_integers::<4>(other);
+        low.interleave_integers::<4>(high)[1]
     }
     /// Within each block, alternates the integers of `BYTES` bytes of both vectors: first of their low halves, then of
     /// their high halves. `BYTES` is 1, 2, 4 or 8.
@@ -82,10 +88,9 @@ pub(crate) trait Vector: Pod {
         unreachable!("a vector of one block has no distance")
     }
 
-    /// Returns the vector whose block `i` is block `i ^ distance`. `distance` is below the width.
-    #[inline(always)]
-    fn swap_blocks(self, _distance: usize) -> Self {
-        self
+    /// Returns the vector whose block `i` is block `i ^ 1`.
+    fn swap_blocks(self) -> Self {
+        unreachable!("a vector of one block has no other")
     }
 
     fn prefetch_line(address: *const u8);
@@ -137,6 +142,15 @@ pub(crate) trait Vector: Pod {
     #[inline(always)]
     fn store_block(self, index: usize, destination: &mut Block) {
         *destination = self.to_blocks()[index];
+    }
+
+    /// Writes quarter `index` of the lanes to the start of `destination`.
+    #[inline(always)]
+    fn store_quarter(self, index: usize, destination: &mut [u32]) {
+        let (blocks, destination) = (self.to_blocks(), &mut destination[..Self::WIDTH]);
+        let lanes = &bytemuck::cast_ref::<_, [u32; 4 * MAX_WIDTH]>(&blocks)[index * Self::WIDTH..][..Self::WIDTH];
+        // SAFETY: both slices have `WIDTH` lanes. Without link-time optimization, `copy_from_slice` remains a call.
+        unsafe { std::ptr::copy_nonoverlapping(lanes.as_ptr(), destination.as_mut_ptr(), Self::WIDTH) }
     }
 
     #[inline(always)]

@@ -89,6 +89,12 @@ impl RowSecret {
         usize::from(self.0[index / 2] >> (4 * (index % 2))) % 16
     }
 
+    /// Returns a bit for each of lanes 0 to 63, which is set if the lane is negated.
+    #[inline(always)]
+    pub(crate) fn get_embedding_signs(&self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
+
     #[inline(always)]
     pub(crate) fn get_embedding_bucket(&self, table: usize) -> usize {
         usize::from(self.0[9 + table]) % EMBEDDING_BUCKETS

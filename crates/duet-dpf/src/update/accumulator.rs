@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use super::Layout;
-use crate::kernels::{Chunk, ReadTotals};
+use crate::kernels::{Chunk, ReadTotals, convert_totals};
 use crate::memory_pool::PooledMemory;
-use crate::{Backend, count_total_bytes};
+use crate::{Backend, Sign, count_total_bytes};
 
 /// The sum of one party's shares of any number of keys, for each row at its width.
 pub struct Accumulator {
@@ -41,6 +41,11 @@ impl Accumulator {
     /// Returns the memory of the totals, so that a test can simulate a hardware error. A few bytes belong to no row.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.memory
+    }
+
+    /// Converts the totals from their paired form with [`Sign::Minus`], and back with [`Sign::Plus`].
+    pub(super) fn convert_pairs(&mut self, sign: Sign) {
+        self.split_chunks().into_iter().for_each(|(chunk, totals)| convert_totals(chunk, totals, sign));
     }
 
     /// Returns each chunk of the layout with its totals.

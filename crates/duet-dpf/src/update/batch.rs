@@ -8,8 +8,8 @@ use super::layout::TreeIndex;
 use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
-    Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys, add_key_buckets,
-    count_bucket_blocks, create_leaf_entry,
+    CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys,
+    add_key_buckets, count_bucket_blocks,
 };
 use crate::memory_checksum::sum_words;
 use crate::pool::Pool;
@@ -173,7 +173,7 @@ impl BatchChallenges<'_> {
     fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
         let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
         let create_leaf = |(position, secret): (usize, _)| {
-            (create_leaf_entry(position - chunk.first_leaf, self.tree_index.get_leaf_candidates()[position]), secret)
+            CheckedLeaf::new(position - chunk.first_leaf, self.tree_index.get_leaf_candidates()[position], secret)
         };
         let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
             first_buckets: challenge.list_first_buckets(positions.clone()),

@@ -94,11 +94,20 @@ impl Evaluator {
         self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
         accumulator.get_layout().verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
-        for keys in keys.chunks(UPDATE_BATCH_SIZE) {
-            let (groups, chunks) = (keys.chunks(format.get_key_count()).collect(), accumulator.split_chunks());
-            Batch { backend, format, buffers, groups, chunks, sign: Some(sign) }.accumulate()?;
+        let add_keys = |keys: &[&UpdateKey], accumulator: &mut Accumulator| {
+            keys.chunks(UPDATE_BATCH_SIZE).try_for_each(|keys| {
+                let (groups, chunks) = (keys.chunks(format.get_key_count()).collect(), accumulator.split_chunks());
+                Batch { backend, format, buffers, groups, chunks, sign: Some(sign) }.accumulate()
+            })
+        };
+        let (version_2_keys, current_keys): (Vec<_>, Vec<_>) = keys.iter().partition(|key| key.is_version_2());
+        if !version_2_keys.is_empty() {
+            // Their lanes are not paired.
+            accumulator.convert_pairs(Sign::Minus);
+            add_keys(&version_2_keys, accumulator)?;
+            accumulator.convert_pairs(Sign::Plus);
         }
-        Ok(())
+        add_keys(&current_keys, accumulator)
     }
 
     /// Starts both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current

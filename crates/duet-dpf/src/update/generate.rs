@@ -9,6 +9,7 @@ use rand::{CryptoRng, RngExt};
 
 use super::LEAF_BLOCKS;
 use super::payload::{decode_expansion, encode_payload};
+use crate::lane_pairs::pair_total;
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::{Proof, sum_sibling_products};
 use crate::range::deal_transfers;
@@ -88,7 +89,7 @@ fn build_update(
     let padding = RowTotal::new([0; LANE_COUNT]);
     let states_by_position: HashMap<u32, &StatePair> = leaves.iter().map(|leaf| leaf.index).zip(&states).collect();
     let payload_states = Vec::from_iter(plan.payloads.iter().map(|leaf| *states_by_position[&leaf.index]));
-    let values = plan.payloads.iter().map(|leaf| *values.get(&leaf.index).copied().unwrap_or(&padding));
+    let values = plan.payloads.iter().map(|leaf| pair_total(*values.get(&leaf.index).copied().unwrap_or(&padding)));
     let slot_count = catalog.get_payload_hash().count_slots();
     for payload in generate_payloads(&nonce, slot_count, &plan.payloads, &payload_states, values, rng) {
         public_share.extend_from_slice(&encode_payload(&payload));

@@ -5,6 +5,7 @@
 use std::fmt;
 
 use super::Accumulator;
+use crate::lane_pairs::pair_lanes;
 use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context, get_control_bit};
 use crate::shares::{HEADER_BYTES, decode_header, decode_root};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
@@ -84,8 +85,8 @@ impl Evaluator {
                     add_lanes(share, &key.payloads[slot], mask);
                 }
                 if let Some(width) = widths[row] {
-                    let (location, (embedding, scalars)) =
-                        (layout.locations[row], share.split_at(EMBEDDING_LANE_COUNT));
+                    let (location, share) = (layout.locations[row], pair_lanes(*share));
+                    let (embedding, scalars) = share.split_at(EMBEDDING_LANE_COUNT);
                     let blocks = (0..).map(|block| location.locate_embedding_block(width, block));
                     let fields = embedding.chunks(BLOCK_BYTES / size_of::<i32>()).zip(blocks);
                     for (lanes, field) in fields.chain([(scalars, location.locate_fields(width)[1].clone())]) {

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 
 use super::payload::decode_expansion;
 use super::{LEAF_BLOCKS, PAYLOAD_BYTES, UpdateKey};
+use crate::lane_pairs::pair_total;
 use crate::prg::{Block, Cipher, context, get_control_bit};
 use crate::proof::sum_sibling_products;
 use crate::range::deal_transfers;
@@ -25,7 +26,7 @@ pub fn verify_update(catalog: &Catalog, shares: &KeyShares, rows: &[(u32, Row)])
     let mut values: HashMap<u32, Row> = positions.into_iter().zip(rows.iter().map(|(_, lanes)| *lanes)).collect();
     let mut is_correct = true;
     for (&(position, _), difference) in active.iter().zip(evaluate_leaves(catalog, leader, &active)) {
-        is_correct &= difference == RowTotal::new(values.remove(&position).unwrap_or([0; LANE_COUNT]));
+        is_correct &= difference == pair_total(RowTotal::new(values.remove(&position).unwrap_or([0; LANE_COUNT])));
     }
     is_correct &= values.is_empty();
 

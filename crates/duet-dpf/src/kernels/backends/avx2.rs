@@ -47,8 +47,9 @@ impl Vector for Avx2 {
 
         fn splat_half(half: u64) -> Self { Self(_mm256_set1_epi64x(half as i64)) }
         fn multiply_lanes(self, other: Self) -> Self { Self(_mm256_mullo_epi32(self.0, other.0)) }
-        fn transpose_lanes(self) -> Self {
-            Self(_mm256_permutevar8x32_epi32(self.0, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)))
+        fn gather_odd_lanes(self, other: Self) -> Self {
+            let lanes = _mm256_shuffle_ps::<0xdd>(cast(self), cast(other));
+            Self(_mm256_permutevar8x32_epi32(cast(lanes), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)))
         }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             Self(match BYTES {
@@ -70,9 +71,9 @@ impl Vector for Avx2 {
         fn exchange_blocks(self, other: Self, _: usize) -> [Self; 2] {
             [Self(_mm256_blend_epi32::<0xf0>(self.0, other.0)), Self(_mm256_permute2x128_si256::<0x21>(self.0, other.0))]
         }
-        fn swap_blocks(self, distance: usize) -> Self {
+        fn swap_blocks(self) -> Self {
             // With one source the compiler would choose a permutation of 64-bit words, which is slower on Zen 3.
-            if distance == 0 { self } else { self.exchange_blocks(self.pin(), distance)[1] }
+            self.exchange_blocks(self.pin(), 1)[1]
         }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }

@@ -23,6 +23,7 @@ impl Vector for Avx512 {
     intrinsic_methods! {
         fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
+        fn splat_pair(blocks: &[Block; 2]) -> Self { Self(_mm512_broadcast_i64x4(cast(*blocks))) }
         fn store_block(self, index: usize, destination: &mut Block) {
             *cast_mut(destination) = cast::<_, [__m128i; 4]>(self)[index];
         }
@@ -52,9 +53,9 @@ impl Vector for Avx512 {
 
         fn splat_half(half: u64) -> Self { Self(_mm512_set1_epi64(half as i64)) }
         fn multiply_lanes(self, other: Self) -> Self { Self(_mm512_mullo_epi32(self.0, other.0)) }
-        fn transpose_lanes(self) -> Self {
-            let indices = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
-            Self(_mm512_permutexvar_epi32(indices, self.0))
+        fn gather_odd_lanes(self, other: Self) -> Self {
+            let indices = _mm512_setr_epi32(1, 5, 9, 13, 3, 7, 11, 15, 17, 21, 25, 29, 19, 23, 27, 31);
+            Self(_mm512_permutex2var_epi32(self.0, indices, other.0))
         }
         fn add_integers<const BYTES: usize>(self, other: Self) -> Self {
             Self(match BYTES {
@@ -81,14 +82,7 @@ impl Vector for Avx512 {
             let indices = _mm512_setr_epi64(2, 3, 8, 9, 6, 7, 12, 13);
             [Self(_mm512_mask_blend_epi64(0xcc, a, b)), Self(_mm512_permutex2var_epi64(a, indices, b))]
         }
-        fn swap_blocks(self, distance: usize) -> Self {
-            Self(match distance {
-                0 => self.0,
-                1 => _mm512_shuffle_i64x2::<0xb1>(self.0, self.0),
-                2 => _mm512_shuffle_i64x2::<0x4e>(self.0, self.0),
-                _ => _mm512_shuffle_i64x2::<0x1b>(self.0, self.0),
-            })
-        }
+        fn swap_blocks(self) -> Self { Self(_mm512_shuffle_i64x2::<0xb1>(self.0, self.0)) }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }

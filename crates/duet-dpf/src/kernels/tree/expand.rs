@@ -41,8 +41,9 @@ impl Entry {
     }
 
     #[inline(always)]
-    pub(crate) fn get_state_index(&self) -> usize {
-        usize::from(self.state) / OFFSETS_PER_VECTOR
+    pub(crate) fn read_state_index(&self) -> usize {
+        // SAFETY: a reference is valid for reads. The compiler would scale plain offsets in a vector, which is slower.
+        usize::from(unsafe { std::ptr::read_volatile(&self.state) }) / OFFSETS_PER_VECTOR
     }
 
     /// Returns the first vector of each of the node's words, within those of its level.

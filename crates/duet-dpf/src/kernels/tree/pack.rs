@@ -152,10 +152,10 @@ fn pack_words<V: Vector, const BLOCKS: usize>(
 
 /// Returns the vector that holds `block` of a group's key `key_index`.
 ///
-/// The planes of a leaf are **skewed**: the keys in one vector compute different blocks, which are added to different totals.
+/// The planes of a leaf are **skewed**: neighboring keys compute different blocks, which are added to different totals.
 #[inline(always)]
 fn skew_block(block: usize, key_index: usize, skewed_blocks: usize) -> usize {
-    if block < skewed_blocks { block ^ key_index } else { block }
+    if block < skewed_blocks { block ^ (key_index % 2) } else { block }
 }
 
 #[inline(always)]

@@ -10,7 +10,7 @@ use crate::prg::BLOCK_BYTES;
 use crate::update::{HEAD_BLOCK, PLANE_BLOCKS, TAIL_BLOCK};
 
 /// Blocks with 8 bytes of each leaf of a tile.
-const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
+pub(super) const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 /// Covers the latency of main memory for the totals.
 const PREFETCH_DISTANCE_TILES: usize = 4;
 
@@ -46,17 +46,24 @@ fn add_tiles<V: Vector>(
     activities: &mut Option<Activities>,
 ) {
     let (mut ends, tile_bytes) = ([[V::zeroed(); TILE_LEAVES]; 2], TILE_LEAVES * width.get_total_bytes());
-    for (entries, tile) in entries.as_chunks().0.iter().zip(totals.chunks_exact_mut(tile_bytes / size_of::<V>())) {
-        for offset in (0..tile_bytes).step_by(CACHE_LINE_BYTES) {
-            V::prefetch(tile.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + offset));
+    let (tiles, tile_vectors) = (entries.as_chunks().0, tile_bytes / size_of::<V>());
+    for index in 0..tiles.len() {
+        let (entries, tile) = (&tiles[index], &mut totals[index * tile_vectors..][..tile_vectors]);
+        for line in 0..tile_bytes / CACHE_LINE_BYTES {
+            V::prefetch(
+                tile.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + line * CACHE_LINE_BYTES),
+            );
         }
         let (heads, embeddings) =
-            tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
+            tile.split_at_mut(tile_vectors - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
         add_embeddings(source, width, entries, embeddings, &mut ends, prefetcher);
-        add_ends(width, &ends, source.get_version_2_mask(), heads);
+        let [checksums, low_halves] = separate_halves(ends[0]);
         if let Some(activities) = activities {
-            activities.store_tile(entries, &ends[0]);
+            activities.store_tile(entries, low_halves);
         }
+        let (checksum_totals, scalar_totals) = heads.split_at_mut(FIELD_BLOCKS / V::WIDTH);
+        add_group_sums::<V, 8, _>(checksums, checksum_totals);
+        add_scalars(width, low_halves, &ends[1], source.get_version_2_mask(), scalar_totals);
     }
 }
 
@@ -74,18 +81,19 @@ fn add_embeddings<V: Vector>(
     let step_vectors = GROUP_VECTORS / V::WIDTH;
     match width {
         Width::Bits8 => {
-            for (index, entries) in entries.as_chunks::<2>().0.iter().enumerate() {
+            for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, c, d, first_head, e, f, g, h, second_head] =
-                    source.expand_leaves(entries, [0, 1, 2, 3, HEAD_BLOCK]);
+                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, 2, 3, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
                 add_skewed_shares::<V, 1>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits16 => {
-            for (index, entries) in entries.as_chunks::<1>().0.iter().enumerate() {
+            for index in 0..TILE_LEAVES {
                 prefetcher.prefetch_step();
-                let planes: [V; 9] = source.expand_leaves(entries, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                let planes: [V; 9] =
+                    source.expand_leaves(std::array::from_ref(&entries[index]), [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];
                 add_skewed_shares::<V, 2>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
@@ -94,64 +102,73 @@ fn add_embeddings<V: Vector>(
             }
         }
         Width::Bits32 => {
-            for (index, entry) in entries.iter().enumerate() {
-                prefetcher.prefetch_step();
-                prefetcher.prefetch_step();
-                let parts;
-                (parts, [ends[0][index], ends[1][index]]) = expand_full_leaf(source, entry);
+            for index in 0..TILE_LEAVES {
+                let mut halves = [[[V::zeroed(); 2]; 4]; 2];
+                unroll!(half in [0, 1] {
+                    prefetcher.prefetch_step();
+                    (halves[half], ends[half][index]) = expand_half_leaf(source, &entries[index], half);
+                });
                 unroll!(part in [0, 1] {
-                    add_skewed_shares::<V, 4>(parts[part], &mut totals[(2 * index + part) * step_vectors..]);
+                    let ([a, c], [b, d]) = (halves[0][2 * part], halves[1][2 * part]);
+                    let ([e, g], [f, h]) = (halves[0][2 * part + 1], halves[1][2 * part + 1]);
+                    add_skewed_shares::<V, 4>([a, b, c, d, e, f, g, h], &mut totals[(2 * index + part) * step_vectors..]);
                 });
             }
         }
     }
 }
 
-/// Returns lanes 0 to 63 of a leaf at 32 bits, and its head and tail blocks.
+/// Returns 32 lanes of a leaf at 32 bits, and its head block if `half` is 0 or its tail block if it is 1.
 ///
-/// For key `k`, vector `4 * h + i` of part `p` has the 4 lanes from `16 * (i ^ k) + 8 * p + 4 * h`.
+/// For key `k`, element `i` has the 4 lanes from `16 * (half ^ k % 2) + 4 * i`, and then the upper lanes of their pairs.
 #[inline(always)]
-pub(super) fn expand_full_leaf<V: Vector>(source: &Source<V>, entry: &Entry) -> ([[V; GROUP_VECTORS]; 2], [V; 2]) {
-    let (mut halves, mut ends) = ([[V::zeroed(); GROUP_VECTORS]; 2], [V::zeroed(); 2]);
-    unroll!(half in [0, 1] {
-        let blocks = [[0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK], [8, 9, 10, 11, 12, 13, 14, 15, TAIL_BLOCK]][half];
-        let planes: [V; 9] = source.expand_leaves(std::array::from_ref(entry), blocks);
-        ends[half] = planes[8];
-        halves[half] = join_integers::<V, 1>(&planes[..4], &planes[4..]);
+pub(super) fn expand_half_leaf<V: Vector>(source: &Source<V>, entry: &Entry, half: usize) -> ([[V; 2]; 4], V) {
+    let blocks = [[0, 2, 4, 6, 8, 10, 12, 14, HEAD_BLOCK], [1, 3, 5, 7, 9, 11, 13, 15, TAIL_BLOCK]][half];
+    let planes: [V; 9] = source.expand_leaves(std::array::from_ref(entry), blocks);
+    let mut pairs = [[V::zeroed(); 2]; 4];
+    unroll!(side in [0, 1] {
+        let low = planes[side].interleave_integers::<1>(planes[2 + side]);
+        let high = planes[4 + side].interleave_integers::<1>(planes[6 + side]);
+        [pairs[0][side], pairs[1][side]] = low[0].interleave_integers::<2>(high[0]);
+        [pairs[2][side], pairs[3][side]] = low[1].interleave_integers::<2>(high[1]);
     });
-    let [low, high] = &halves;
-    ([join_integers::<V, 2>(low, high), join_integers::<V, 2>(&low[4..], &high[4..])], ends)
+    (pairs, planes[8])
 }
 
-/// Adds the checksums and lanes 64 to 67.
+/// Adds lanes 64 to 67. `low_halves` are the second halves of the head blocks.
 #[inline(always)]
-fn add_ends<V: Vector>(width: Width, [heads, tails]: &[[V; TILE_LEAVES]; 2], version_2_mask: V, totals: &mut [V]) {
-    let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
-    let [checksums, mut low_halves] = separate_halves(*heads);
-    add_group_sums::<V, 8, _>(checksums, checksum_totals);
-    if width == Width::Bits32 {
+fn add_scalars<V: Vector>(
+    width: Width,
+    mut low_halves: [V; FIELD_BLOCKS],
+    tails: &[V; TILE_LEAVES],
+    version_2_mask: V,
+    totals: &mut [V],
+) {
+    if matches!(width, Width::Bits32) {
         // Format version 2 has the low halves of all 4 lanes in its head block. Version 3 exchanges the last of them
         // with the high half of lane 66.
         let exchanged_field = V::splat_half(0xffff << 32);
         let exchanged_field = exchanged_field.xor(exchanged_field.and(version_2_mask));
         let [mut high_halves, _] = separate_halves(*tails);
-        for (low, high) in low_halves.iter_mut().zip(&mut high_halves) {
-            let difference = low.shift_right(16).xor(*high).and(exchanged_field);
-            (*low, *high) = (low.xor(difference.shift_left(16)), high.xor(difference));
+        for index in 0..FIELD_BLOCKS {
+            let (low, high) = (low_halves[index], high_halves[index]);
+            let difference = low.shift_right(16).xor(high).and(exchanged_field);
+            (low_halves[index], high_halves[index]) = (low.xor(difference.shift_left(16)), high.xor(difference));
         }
         let [a, c, e, g, b, d, f, h] = join_integers::<V, 2>(&low_halves, &high_halves);
-        add_group_sums::<V, 4, _>([a, b, c, d, e, f, g, h], scalar_totals);
+        add_group_sums::<V, 4, _>([a, b, c, d, e, f, g, h], totals);
     } else {
-        for low in &mut low_halves {
-            *low = low.and(V::splat_half(u64::MAX >> 16));
+        let mut sums = [V::zeroed(); FIELD_BLOCKS];
+        add_group_sums::<V, 2, _>(low_halves, &mut sums);
+        for index in 0..FIELD_BLOCKS / V::WIDTH {
+            totals[index] = totals[index].add_integers::<2>(sums[index].and(V::splat_half(u64::MAX >> 16)));
         }
-        add_group_sums::<V, 2, _>(low_halves, scalar_totals);
     }
 }
 
 /// Returns the first halves of `blocks`, and their second halves.
 #[inline(always)]
-fn separate_halves<V: Vector>(blocks: [V; TILE_LEAVES]) -> [[V; FIELD_BLOCKS]; 2] {
+pub(super) fn separate_halves<V: Vector>(blocks: [V; TILE_LEAVES]) -> [[V; FIELD_BLOCKS]; 2] {
     let mut halves = [[V::zeroed(); FIELD_BLOCKS]; 2];
     for index in 0..FIELD_BLOCKS {
         [halves[0][index], halves[1][index]] = blocks[2 * index].interleave_integers::<8>(blocks[2 * index + 1]);
@@ -170,14 +187,25 @@ fn join_integers<V: Vector, const BYTES: usize>(low: &[V], high: &[V]) -> [V; GR
     integers
 }
 
-/// Adds 8 blocks of each key of the group to `totals`, in integers of `BYTES` bytes. `shares[i]` has block `i ^ k` of key
-/// `k`, so that each vector needs at most one shuffle.
+/// Adds 8 blocks of each key of the group to `totals`, in integers of `BYTES` bytes. `shares[i]` has block `i ^ k % 2` of
+/// key `k`, so that one shuffle sums two vectors over neighboring keys.
 #[inline(always)]
 fn add_skewed_shares<V: Vector, const BYTES: usize>(shares: [V; GROUP_VECTORS], totals: &mut [V]) {
     let totals = &mut totals[..GROUP_VECTORS / V::WIDTH];
-    unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] {
-        let total = &mut totals[index / V::WIDTH];
-        *total = total.add_integers::<BYTES>(shares[index].swap_blocks(index % V::WIDTH));
+    unroll!(index in [0, 4] {
+        let [a, b, c, d] = [shares[index], shares[index + 1], shares[index + 2], shares[index + 3]];
+        let mut sums = [a, b, c, d];
+        if V::WIDTH > 1 {
+            [sums[0], sums[1]] = [a.add_integers::<BYTES>(b.swap_blocks()), c.add_integers::<BYTES>(d.swap_blocks())];
+        }
+        if V::WIDTH > 2 {
+            let [kept, moved] = sums[0].exchange_blocks(sums[1], 2);
+            sums[0] = kept.add_integers::<BYTES>(moved);
+        }
+        for offset in 0..4 / V::WIDTH {
+            let total = &mut totals[index / V::WIDTH + offset];
+            *total = total.add_integers::<BYTES>(sums[offset]);
+        }
     });
 }
 

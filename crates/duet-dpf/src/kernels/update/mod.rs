@@ -5,16 +5,14 @@ mod leaves;
 mod totals;
 
 use self::buckets::{Activities, GroupBuckets};
-pub(crate) use self::buckets::{ChunkSecrets, add_key_buckets, count_bucket_blocks};
-pub(crate) use self::totals::{Location, ReadTotals};
+pub(crate) use self::buckets::{CheckedLeaf, ChunkSecrets, add_key_buckets, count_bucket_blocks};
+pub(crate) use self::totals::{Location, ReadTotals, convert_totals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
 use super::vector::run_step;
 use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
 use crate::memory_checksum::sum_parts;
 use crate::prg::Block;
-use crate::slots::Candidates;
-use crate::update::LEAF_BLOCKS;
 use crate::{Sign, Width};
 
 /// Leaves of one width whose totals are interleaved, so that their checksums fill whole vectors.
@@ -42,11 +40,6 @@ impl Chunk {
     pub(crate) fn count_bytes(&self) -> usize {
         Width::ALL.iter().zip(&self.leaves).map(|(width, leaves)| leaves.len() * width.get_total_bytes()).sum()
     }
-}
-
-/// Returns the entry of the leaf at `index` in a dense chunk.
-pub(crate) fn create_leaf_entry(index: usize, candidates: Candidates) -> Entry {
-    Entry::new(index, candidates, LEAF_BLOCKS)
 }
 
 /// Expands one chunk for each group of keys.
@@ -148,8 +141,9 @@ fn expand_and_sum_leaves<V: Vector>(
     let mut sums = [V::zeroed(); 2];
     let (steps, (whole_weights, last_weights)) =
         (entries.as_chunks::<2>().0, weights.as_chunks::<{ GROUP_VECTORS / 2 }>());
-    for (step, (entries, leaves)) in steps.iter().zip(leaves.as_chunks_mut().0).enumerate() {
-        let states = source.expand_entries(entries, [0, 1, 2, 3]);
+    let leaves = &mut leaves.as_chunks_mut().0[..steps.len()];
+    for step in 0..steps.len() {
+        let (states, leaves) = (source.expand_entries(&steps[step], [0, 1, 2, 3]), &mut leaves[step]);
         *leaves = states;
         sums = match whole_weights.get(step) {
             Some(weights) => add_products(&sums, &states, weights),
@@ -170,7 +164,8 @@ fn expand_and_sum_leaves<V: Vector>(
 fn add_products<V: Vector>(sums: &[V; 2], states: &[V; GROUP_VECTORS], weights: &[[u64; 2]]) -> [V; 2] {
     V::prefetch(weights.as_ptr().wrapping_add(MAX_SUBTREE_LEAVES / 2));
     let mut sums = [V::reload(&sums[0]), V::reload(&sums[1])];
-    for (&[even, odd], &[even_weight, odd_weight]) in states.as_chunks().0.iter().zip(weights) {
+    for pair in 0..weights.len().min(GROUP_VECTORS / 2) {
+        let ([even, odd], [even_weight, odd_weight]) = ([states[2 * pair], states[2 * pair + 1]], weights[pair]);
         let [low, high] = even.xor(V::splat_half(odd_weight)).multiply_halves(odd.xor(V::splat_half(even_weight)));
         sums = [sums[0].xor(low), sums[1].xor(high)];
     }

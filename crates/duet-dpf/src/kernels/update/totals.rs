@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 
-use super::TILE_LEAVES;
-use crate::Width;
+use super::{Chunk, TILE_LEAVES};
 use crate::blocks::CACHE_LINE_BYTES;
-use crate::kernels::vector::unroll;
 use crate::kernels::{Kernel, Vector};
+use crate::lane_pairs::convert_pairs;
 use crate::prg::BLOCK_BYTES;
 use crate::update::PLANE_BLOCKS;
+use crate::{Sign, Width};
 
 /// Covers the latency of main memory, since the permutation scatters consecutive rows.
 const PREFETCH_DISTANCE_ROWS: usize = 24;
 
 /// Where a row's total is in an accumulator.
 ///
-/// Leaves of one width are kept in tiles: first their checksums, then their lanes 64 to 67, then their lanes 0 to 63.
+/// Leaves of one width are kept in tiles: first their checksums, then their lanes 64 to 67, then their paired lanes 0 to 63.
 /// The blocks of those lanes are in the order in which the kernel joins them from their byte planes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Location(u32);
@@ -48,6 +48,19 @@ impl Location {
     }
 }
 
+/// Applies [`convert_pairs`] to the `totals` of `chunk`.
+pub(crate) fn convert_totals(chunk: &Chunk, mut totals: &mut [u8], sign: Sign) {
+    for (width, leaves) in Width::ALL.into_iter().zip(&chunk.leaves) {
+        let tiles = totals.split_off_mut(..leaves.len() * width.get_total_bytes()).expect("totals fits the chunk");
+        for tile in tiles.chunks_mut(TILE_LEAVES * width.get_total_bytes()) {
+            let [_, _, embedding] = Location::default().locate_fields(width);
+            for lanes in tile[embedding.start..].chunks_exact_mut(PLANE_BLOCKS * BLOCK_BYTES) {
+                convert_pairs(lanes, width, sign);
+            }
+        }
+    }
+}
+
 /// Appends the total of each row that has a width to `output`.
 pub(crate) struct ReadTotals<'a> {
     pub(crate) memory: &'a [u8],
@@ -72,20 +85,37 @@ impl Kernel for ReadTotals<'_> {
                 }
             }
             // With a constant width, the copies have constant sizes.
-            unroll!(index in [0, 1, 2] {
-                if width == Width::ALL[index] {
-                    let fields = location.locate_fields(Width::ALL[index]);
-                    unroll!(field in [0, 1] { self.output.extend_from_slice(&self.memory[fields[field].clone()]) });
-                    if Width::ALL[index] == Width::Bits8 {
-                        self.output.extend_from_slice(&self.memory[fields[2].clone()]);
-                    } else {
-                        for block in 0..fields[2].len() / BLOCK_BYTES {
-                            let bytes = location.locate_embedding_block(Width::ALL[index], block);
-                            self.output.extend_from_slice(&self.memory[bytes]);
-                        }
-                    }
-                }
-            });
+            match width {
+                Width::Bits8 => append_total(self.memory, Width::Bits8, location, self.output),
+                Width::Bits16 => append_total(self.memory, Width::Bits16, location, self.output),
+                Width::Bits32 => append_total(self.memory, Width::Bits32, location, self.output),
+            }
         }
+    }
+}
+
+#[inline(always)]
+fn append_total(memory: &[u8], width: Width, location: Location, output: &mut Vec<u8>) {
+    let mut total = [0; Width::Bits32.get_total_bytes()];
+    let (total, [checksum, scalars, _]) = (&mut total[..width.get_total_bytes()], location.locate_fields(width));
+    let (checksum_field, lanes) = total.split_at_mut(checksum.len());
+    let (scalar_field, embedding) = lanes.split_at_mut(scalars.len());
+    copy_words(checksum_field, &memory[checksum.start..]);
+    copy_words(scalar_field, &memory[scalars.start..]);
+    for block in 0..embedding.len() / BLOCK_BYTES {
+        let source = &memory[location.locate_embedding_block(width, block)];
+        copy_words(&mut embedding[block * BLOCK_BYTES..][..BLOCK_BYTES], source);
+    }
+    convert_pairs(embedding, width, Sign::Minus);
+    output.extend_from_slice(total);
+}
+
+/// Fills `destination` from the start of `source`.
+#[inline(always)]
+#[expect(clippy::manual_memcpy, reason = "without link-time optimization, `copy_from_slice` remains a call")]
+fn copy_words(destination: &mut [u8], source: &[u8]) {
+    let (source, destination) = (source[..destination.len()].as_chunks::<8>().0, destination.as_chunks_mut::<8>().0);
+    for index in 0..destination.len() {
+        destination[index] = source[index];
     }
 }

@@ -97,7 +97,10 @@ impl Reference {
                 67 if public_share[0] == 3 => [276, 277, 278, 279].map(|offset| bytes[offset]),
                 _ => [264, 265, 272, 273].map(|offset| bytes[offset + 2 * (lane - 64)]),
             };
-            let lanes = std::array::from_fn(|lane| i32::from_le_bytes(read_lane(lane)));
+            let mut lanes: Row = std::array::from_fn(|lane| i32::from_le_bytes(read_lane(lane)));
+            for lane in (0..32).filter(|_| public_share[0] == 3) {
+                lanes[lane] = lanes[lane].wrapping_sub(lanes[lane + 32].wrapping_mul(12));
+            }
             RowTotal { lanes, checksum: bytemuck::pod_read_unaligned(&bytes[256..264]) }
         };
         (0..self.row_count).map(evaluate_row).collect()
