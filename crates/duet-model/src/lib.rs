@@ -38,7 +38,7 @@ pub use device_counts::{DeviceCounts, DeviceLimits};
 pub use differential_privacy::NoiseSettings;
 pub use gram::{Gram, GramSums};
 pub use guard::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MAX_FULLY_CHECKED_ROWS, RoundCheck};
-pub use library::Library;
+pub use library::{Library, RatingSessions};
 pub use limits::UploadLimits;
 pub use linear::{Vector, add_scaled, dot};
 pub use listener::Listener;

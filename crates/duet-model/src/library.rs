@@ -1,6 +1,9 @@
 //! The ratings from which a phone predicts and recommends.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::participation::Participation;
 use crate::session::{MAX_RATING_COUNT, Rating};
@@ -16,12 +19,38 @@ pub struct Library {
     pub(crate) total_rating_count: usize,
 }
 
+/// The session in which a phone first saw each rating, copied from its history. It has no `Debug` output.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct RatingSessions {
+    sessions: BTreeMap<u32, u32>,
+    /// The session of any other rating.
+    next_session: u32,
+}
+
+impl RatingSessions {
+    /// Copies the sessions of `ratings` from `participation`.
+    pub fn new(participation: &Participation, ratings: &[Rating]) -> Self {
+        let sessions =
+            ratings.iter().map(|rating| (rating.row, participation.get_rating_session(rating.row))).collect();
+        // No catalog has this row.
+        Self { sessions, next_session: participation.get_rating_session(u32::MAX) }
+    }
+
+    /// Does the same as [`Library::select_ratings`] under the ranking rule.
+    pub fn select_library(&self, ratings: &[Rating]) -> Library {
+        Library::select_newest(ratings, |rating| self.sessions.get(&rating.row).copied().unwrap_or(self.next_session))
+    }
+}
+
 impl Library {
     /// Selects from `ratings`, whose rows must be distinct. Their order has no effect. Under the ranking rule newer ratings
     /// come first. Like [`select_rows`](crate::select_rows), it follows the rule of the phone's last session.
     pub fn select_ratings(first_settings: &Settings, participation: &Participation, ratings: &[Rating]) -> Self {
         let is_ranking = participation.rule.unwrap_or(first_settings.rule) == Rule::Ranking;
-        let get_session = |rating: &Rating| if is_ranking { participation.get_rating_session(rating.row) } else { 0 };
+        Self::select_newest(ratings, |rating| if is_ranking { participation.get_rating_session(rating.row) } else { 0 })
+    }
+
+    fn select_newest(ratings: &[Rating], get_session: impl Fn(&Rating) -> u32 + Copy) -> Self {
         let mut sorted_ratings = ratings.to_vec();
         sorted_ratings.sort_by_cached_key(|rating| Reverse(get_session(rating)));
         let newest_session = sorted_ratings.first().map_or(0, get_session);

@@ -18,10 +18,18 @@ thread_local! {
     pub(crate) static PRODUCT_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
-/// Returns the inner product.
-#[inline]
+/// Returns the inner product, from eight partial sums in a fixed order. Constant bounds let the compiler unroll it.
+#[inline(always)]
 pub fn dot(left: &Vector, right: &Vector) -> f32 {
-    dot_slices(left, right)
+    #[cfg(test)]
+    PRODUCT_COUNT.set(PRODUCT_COUNT.get() + DIMENSION);
+    let mut sums = [0.0; 8];
+    for chunk in 0..DIMENSION / 8 {
+        for index in 0..8 {
+            sums[index] += left[8 * chunk + index] * right[8 * chunk + index];
+        }
+    }
+    sums[0] + sums[1] + sums[2] + sums[3] + sums[4] + sums[5] + sums[6] + sums[7]
 }
 
 /// Adds `factor * source` to `target`.
@@ -33,7 +41,9 @@ pub fn add_scaled(target: &mut Vector, factor: f32, source: &Vector) {
 /// Returns `vector` with the norm 1, or zeros if it has none.
 pub(crate) fn normalize(vector: &Vector) -> Vector {
     let norm = dot(vector, vector).sqrt().max(f32::MIN_POSITIVE);
-    vector.map(|value| value / norm)
+    let mut result = *vector;
+    result.iter_mut().for_each(|value| *value /= norm);
+    result
 }
 
 /// Returns the inner product of two slices of one length. Eight partial sums in a fixed order let the compiler vectorize it.

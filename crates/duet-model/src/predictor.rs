@@ -1,5 +1,7 @@
 //! Predictions and recommendations from fetched rows, for whichever rule is in force.
 
+use std::sync::Arc;
+
 use crate::gram::{Gram, GramSums};
 use crate::library::Library;
 use crate::listener::RatingScorer;
@@ -12,7 +14,7 @@ use crate::settings::{Rule, Settings};
 pub struct Predictor {
     /// Ascending. The scorer has one more row, of zeros, which stands for every other track.
     row_indices: Vec<u32>,
-    scorer: Box<dyn Scorer>,
+    scorer: Arc<dyn Scorer>,
 }
 
 /// A recommended track. It has no `Debug` output.
@@ -35,11 +37,15 @@ impl Predictor {
         let row_indices = rows.iter().map(|(index, _)| *index).collect();
         let own_gram = (settings.rule == Rule::Ranking && gram.is_none())
             .then(|| GramSums::from_rows(rows.iter().map(|(_, row)| *row)).compute_gram());
-        let rows = rows.into_iter().map(|(_, row)| row).chain([[0; LANE_COUNT]]);
-        let scorer: Box<dyn Scorer> = match settings.rule {
-            Rule::Ranking => Box::new(TrackIndex::new(settings, gram.or(own_gram.as_ref()), rows)),
-            Rule::BuiltIn | Rule::AppSupplied => Box::new(RatingScorer::new(settings, rows)),
+        let rows = rows.into_iter().map(|(_, row)| row);
+        let scorer: Arc<dyn Scorer> = match settings.rule {
+            Rule::Ranking => Arc::new(TrackIndex::new(settings, gram.or(own_gram.as_ref()), rows)),
+            Rule::BuiltIn | Rule::AppSupplied => Arc::new(RatingScorer::new(settings, rows.chain([[0; LANE_COUNT]]))),
         };
+        Self { row_indices, scorer }
+    }
+
+    pub(crate) fn from_scorer(row_indices: Vec<u32>, scorer: Arc<dyn Scorer>) -> Self {
         Self { row_indices, scorer }
     }
 
@@ -60,7 +66,17 @@ impl Predictor {
         count: usize,
     ) -> Vec<Recommendation> {
         let candidates = (0..self.row_indices.len()).filter(|&position| is_candidate(self.row_indices[position]));
-        let mut scored = self.scorer.score_candidates(&self.locate_ratings(library), candidates.collect(), count);
+        self.rank_positions(library, candidates.collect(), count)
+    }
+
+    /// Does the same as [`Self::rank_tracks`], among the rows at the distinct positions `candidates`.
+    pub(crate) fn rank_positions(
+        &self,
+        library: &Library,
+        candidates: Vec<usize>,
+        count: usize,
+    ) -> Vec<Recommendation> {
+        let mut scored = self.scorer.score_candidates(&self.locate_ratings(library), candidates, count);
         retain_best(&mut scored, count);
         scored.into_iter().map(|(position, score)| Recommendation { row: self.row_indices[position], score }).collect()
     }

@@ -28,7 +28,7 @@ pub use dataset::{Dataset, TestRating};
 pub use dataset_reader::ReadSummary;
 pub use generator::GeneratorOptions;
 pub use injection::InjectedUpdate;
-pub use metrics::{RankingQuality, measure_ranking, measure_rmse};
+pub use metrics::{RankingQuality, compute_ndcg, list_scored_users, measure_ranking, measure_rmse};
 pub use plaintext::PlaintextBackend;
 pub use plan::{Plan, PlanOptions};
 pub use plot::render_learning_curve;

@@ -45,15 +45,7 @@ pub fn measure_rmse(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Opt
 pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> Option<RankingQuality> {
     let model = ServedModel::new(settings, rows);
     let rows_by_popularity = dataset.list_rows_by_popularity();
-    let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
-        let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
-        let relevant_tracks = BTreeSet::from_iter(liked.map(|test| (test.row, test.unseen_track_id)));
-        let relevant_rows = Vec::from_iter(relevant_tracks.into_iter().map(|(row, _)| row));
-        (!relevant_rows.is_empty()).then_some(((*user)? as usize, relevant_rows))
-    });
-    let mut users = Vec::from_iter(users);
-    users.sort_by_cached_key(|(user, _)| *blake3::hash(dataset.user_ids[*user].as_bytes()).as_bytes());
-    users.truncate(MAX_RANKED_USER_COUNT);
+    let users = list_scored_users(dataset, settings, MAX_RANKED_USER_COUNT);
     let scores: Vec<[f64; 2]> = (users.par_iter())
         .map(|(user, relevant_rows)| {
             let ratings = &dataset.ratings[*user];
@@ -70,7 +62,22 @@ pub fn measure_ranking(dataset: &Dataset, settings: &Settings, rows: &[Row]) -> 
         .then(|| RankingQuality { ndcg_at_10: average_column(0), popularity_ndcg_at_10: average_column(1) })
 }
 
-fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {
+/// Returns up to `max_count` known users, selected by the hash of their IDs, each with the rows of its relevant held-out ratings.
+pub fn list_scored_users(dataset: &Dataset, settings: &Settings, max_count: usize) -> Vec<(usize, Vec<Option<u32>>)> {
+    let users = dataset.test_ratings.iter().filter_map(|(user, held_out)| {
+        let liked = held_out.iter().filter(|test| f64::from(test.value) >= settings.rating_mean);
+        let relevant_tracks = BTreeSet::from_iter(liked.map(|test| (test.row, test.unseen_track_id)));
+        let relevant_rows = Vec::from_iter(relevant_tracks.into_iter().map(|(row, _)| row));
+        (!relevant_rows.is_empty()).then_some(((*user)? as usize, relevant_rows))
+    });
+    let mut users = Vec::from_iter(users);
+    users.sort_by_cached_key(|(user, _)| *blake3::hash(dataset.user_ids[*user].as_bytes()).as_bytes());
+    users.truncate(max_count);
+    users
+}
+
+/// Returns the NDCG@10 of one list. `None` is a relevant track that no list can hold.
+pub fn compute_ndcg(ranked_rows: impl Iterator<Item = u32>, relevant_rows: &[Option<u32>]) -> f64 {
     let discounts = || (0..LIST_LENGTH).map(|index| 1.0 / (index as f64 + 2.0).log2());
     let hits = ranked_rows.zip(discounts()).filter(|(row, _)| relevant_rows.contains(&Some(*row)));
     hits.map(|(_, discount)| discount).sum::<f64>() / discounts().take(relevant_rows.len()).sum::<f64>()

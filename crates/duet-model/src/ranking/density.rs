@@ -2,35 +2,44 @@
 //!
 //! Without them, a listener's few tracks in a popular cluster outvote all the others, and that cluster fills the list.
 
-use super::record::Record;
+use super::record::compute_similarity;
+use crate::linear::Vector;
 
 /// The size of the popularity-weighted sample by which densities are estimated.
 const LANDMARK_COUNT: usize = 4_096;
-const ITERATION_COUNT: usize = 3;
+pub(super) const ITERATION_COUNT: usize = 3;
 /// Added to a relative density, so that an isolated track has a bounded scale.
 const MIN_DENSITY: f32 = 0.05;
 
-/// A sample of the records, with its masses in each iteration.
-pub(super) struct Landmarks {
-    positions: Vec<usize>,
-    /// Each landmark's weight times its scale, divided by the landmarks' mean density.
-    masses: Vec<[f32; ITERATION_COUNT]>,
+/// For each iteration, a landmark's weight times its scale, divided by the landmarks' mean density.
+type Masses = [f32; ITERATION_COUNT];
+
+/// A sample of the catalog.
+pub(super) struct Landmarks(pub Vec<Landmark>);
+
+pub(super) struct Landmark {
+    /// A track does not count toward its own density.
+    pub id: u32,
+    pub direction: Vector,
+    pub masses: Masses,
 }
 
 impl Landmarks {
-    pub fn new(records: &[Record]) -> Self {
-        let (positions, weights) = sample_landmarks(records);
-        let mut landmarks = Self { masses: vec![[0.0; ITERATION_COUNT]; positions.len()], positions };
+    /// Samples the tracks that have `popularities`. A track's ID is its position in that sequence.
+    pub fn new(popularities: impl Iterator<Item = f32> + Clone, get_direction: impl Fn(u32) -> Vector) -> Self {
+        let (ids, weights) = sample_landmarks(popularities);
+        let create_landmark = |id| Landmark { id, direction: get_direction(id), masses: Masses::default() };
+        let mut landmarks = Self(ids.into_iter().map(create_landmark).collect());
         let mut scales = vec![1.0; weights.len()];
         for iteration in 0..ITERATION_COUNT {
-            for (masses, (weight, scale)) in landmarks.masses.iter_mut().zip(weights.iter().zip(&scales)) {
-                masses[iteration] = weight * scale;
+            for (landmark, (weight, scale)) in landmarks.0.iter_mut().zip(weights.iter().zip(&scales)) {
+                landmark.masses[iteration] = weight * scale;
             }
-            let get_density = |&position: &usize| landmarks.compute_densities(records, position)[iteration];
-            let densities = Vec::from_iter(landmarks.positions.iter().map(get_density));
+            let get_density = |own: &Landmark| landmarks.compute_densities(own.id, &own.direction)[iteration];
+            let densities = Vec::from_iter(landmarks.0.iter().map(get_density));
             let total: f32 = densities.iter().zip(&weights).map(|(density, weight)| density * weight).sum();
             let mean_density = (total / LANDMARK_COUNT as f32).max(1e-12);
-            landmarks.masses.iter_mut().for_each(|masses| masses[iteration] /= mean_density);
+            landmarks.0.iter_mut().for_each(|landmark| landmark.masses[iteration] /= mean_density);
             for (scale, density) in scales.iter_mut().zip(densities) {
                 *scale = refine_scale(*scale, density / mean_density);
             }
@@ -38,16 +47,17 @@ impl Landmarks {
         landmarks
     }
 
-    /// Returns the scale of `records[position]`. `records` are those of [`Self::new`].
-    pub fn compute_scale(&self, records: &[Record], position: usize) -> f32 {
-        self.compute_densities(records, position).into_iter().fold(1.0, refine_scale)
+    /// Returns the scale of the track `id`, rounded down to the 16 bits that an index stores.
+    pub fn compute_scale(&self, id: u32, direction: &Vector) -> f32 {
+        let scale = self.compute_densities(id, direction).into_iter().fold(1.0, refine_scale);
+        f32::from_bits(scale.to_bits() & 0xffff_0000)
     }
 
-    fn compute_densities(&self, records: &[Record], position: usize) -> [f32; ITERATION_COUNT] {
-        let mut densities = [0.0; ITERATION_COUNT];
-        for (&other, masses) in self.positions.iter().zip(&self.masses).filter(|(other, _)| **other != position) {
-            let similarity = records[position].compute_similarity(&records[other]);
-            densities.iter_mut().zip(masses).for_each(|(density, mass)| *density += mass * similarity);
+    fn compute_densities(&self, id: u32, direction: &Vector) -> Masses {
+        let mut densities = Masses::default();
+        for landmark in &self.0 {
+            let similarity = compute_similarity(direction, &landmark.direction) * f32::from(landmark.id != id);
+            densities.iter_mut().zip(landmark.masses).for_each(|(density, mass)| *density += mass * similarity);
         }
         densities
     }
@@ -57,15 +67,15 @@ fn refine_scale(scale: f32, relative_density: f32) -> f32 {
     (scale / (relative_density + MIN_DENSITY)).sqrt()
 }
 
-/// Returns the records at [`LANDMARK_COUNT`] evenly spaced quantiles of popularity, and how many quantiles each has.
-fn sample_landmarks(records: &[Record]) -> (Vec<usize>, Vec<f32>) {
-    let total: f64 = records.iter().map(|record| f64::from(record.popularity)).sum();
+/// Returns the tracks at [`LANDMARK_COUNT`] evenly spaced quantiles of popularity, and how many quantiles each has.
+fn sample_landmarks(popularities: impl Iterator<Item = f32> + Clone) -> (Vec<u32>, Vec<f32>) {
+    let total: f64 = popularities.clone().map(f64::from).sum();
     let (mut cumulative, mut previous_count) = (0.0, 0);
-    let landmarks = records.iter().enumerate().filter_map(|(position, record)| {
-        cumulative += f64::from(record.popularity);
+    let landmarks = (0..).zip(popularities).filter_map(|(id, popularity)| {
+        cumulative += f64::from(popularity);
         let count = (cumulative / total * LANDMARK_COUNT as f64 + 0.5) as usize;
         let weight = count - std::mem::replace(&mut previous_count, count);
-        (weight > 0).then_some((position, weight as f32))
+        (weight > 0).then_some((id, weight as f32))
     });
     landmarks.unzip()
 }

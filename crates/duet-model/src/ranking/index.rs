@@ -4,16 +4,16 @@ use std::sync::OnceLock;
 
 use super::density::Landmarks;
 use super::prediction::predict_standardized;
-use super::record::Record;
+use super::record::{Record, compute_similarity};
 use super::taste::compute_weight;
 use crate::gram::{Gram, Ridge, Whitening};
 use crate::linear::{add_scaled, dot, normalize};
-use crate::row::{DIMENSION, Row};
+use crate::row::{DIMENSION, LANE_COUNT, Row};
 use crate::scorer::{RatedPositions, Scorer, retain_best};
 use crate::settings::Settings;
 
 /// Stronger than in training, because a small model's minor directions are mostly noise.
-const INDEX_RIDGE: Ridge = Ridge { numerator: 400.0, limit: 16.0 };
+pub(super) const INDEX_RIDGE: Ridge = Ridge { numerator: 400.0, limit: 16.0 };
 /// The number of candidates that reach the second stage, unless more are requested.
 const RERANK_COUNT: usize = 600;
 /// The lowest cosine between a track and the taste, so that a listener without ratings gets popular tracks.
@@ -36,14 +36,36 @@ pub(crate) struct TrackIndex {
 impl TrackIndex {
     pub fn new(settings: &Settings, gram: Option<&Gram>, rows: impl Iterator<Item = Row>) -> Self {
         let whitening = Whitening::new(gram, INDEX_RIDGE);
-        let records = Vec::from_iter(rows.map(|row| Record::new(settings, &whitening, &row)));
-        let scales = vec![OnceLock::new(); records.len()];
-        Self { settings: settings.clone(), records, landmarks: OnceLock::new(), scales }
+        Self::from_records(settings, rows.map(|row| (Record::new(settings, &whitening, &row), None)), None)
     }
 
-    fn get_scale(&self, position: usize) -> f32 {
-        let landmarks = self.landmarks.get_or_init(|| Landmarks::new(&self.records));
-        *self.scales[position].get_or_init(|| landmarks.compute_scale(&self.records, position))
+    /// Takes each record with its scale, if that is known, and appends the record of a row of zeros. Without `landmarks`, the
+    /// other scales are estimated from a sample of `tracks`.
+    pub(super) fn from_records(
+        settings: &Settings,
+        tracks: impl Iterator<Item = (Record, Option<f32>)>,
+        landmarks: Option<Landmarks>,
+    ) -> Self {
+        let unrated = Record::new(settings, &Whitening::new(None, INDEX_RIDGE), &[0; LANE_COUNT]);
+        let tracks = tracks.chain([(unrated, None)]);
+        let (records, scales) =
+            tracks.map(|(record, scale)| (record, scale.map(OnceLock::from).unwrap_or_default())).unzip();
+        Self {
+            settings: settings.clone(),
+            records,
+            landmarks: landmarks.map(OnceLock::from).unwrap_or_default(),
+            scales,
+        }
+    }
+
+    pub(super) fn get_scale(&self, position: usize) -> f32 {
+        let get_direction = |id: u32| self.records[id as usize].direction;
+        let sample_landmarks = || Landmarks::new(self.records.iter().map(|record| record.popularity), get_direction);
+        *self.scales[position].get_or_init(|| {
+            self.landmarks
+                .get_or_init(sample_landmarks)
+                .compute_scale(position as u32, &self.records[position].direction)
+        })
     }
 }
 
@@ -73,7 +95,10 @@ impl Scorer for TrackIndex {
         retain_best(&mut scored, count.max(RERANK_COUNT));
         for (position, score) in &mut scored {
             let (record, affinity) = (&self.records[*position], score.max(f32::MIN_POSITIVE));
-            let similarity: f32 = rated.iter().map(|(other, weight)| weight * record.compute_similarity(other)).sum();
+            let similarity: f32 = rated
+                .iter()
+                .map(|(other, weight)| weight * compute_similarity(&record.direction, &other.direction))
+                .sum();
             *score = libm::logf((similarity + BASE_SIMILARITY) * self.get_scale(*position))
                 + POPULARITY_WEIGHT * libm::logf(record.popularity)
                 + AFFINITY_WEIGHT * libm::logf(affinity)

@@ -27,13 +27,14 @@ impl Record {
             popularity: track.rater_count as f32 + 1.0,
         }
     }
+}
 
-    /// Returns `max(cosine, 0)^8`, which is near zero unless the tracks are close neighbors.
-    pub fn compute_similarity(&self, other: &Self) -> f32 {
-        /// Keeps the power out of the subnormal numbers, on which processors are slow.
-        const MIN_COSINE: f32 = 0.01;
-        let cosine = dot(&self.direction, &other.direction).max(MIN_COSINE);
-        let square = cosine * cosine;
-        (square * square) * (square * square)
-    }
+/// Returns `max(cosine, 0)^8` of two directions, which is near zero unless their tracks are close neighbors.
+#[inline]
+pub(super) fn compute_similarity(left: &Vector, right: &Vector) -> f32 {
+    /// Keeps the power out of the subnormal numbers, on which processors are slow.
+    const MIN_COSINE: f32 = 0.01;
+    let cosine = dot(left, right).max(MIN_COSINE);
+    let square = cosine * cosine;
+    (square * square) * (square * square)
 }
