@@ -245,6 +245,8 @@ pub struct BaseShard {
     pub reversal_hash: Option<Digest>,
     /// The sequence number of the round's restore, and the hash of the shard's part of it.
     pub restore: Option<(u64, Digest)>,
+    /// The sequence number and the hash of the part whose rows replace those of `hash`, which are abandoned.
+    pub replacement: Option<(u64, Digest)>,
 }
 
 /// The result of one [`Task::Build`]. A version takes all of its blobs or none, and only if it has the same inputs.

@@ -18,10 +18,12 @@ pub struct Release {
 
 impl Release {
     /// Returns whether `chain` has sealed the round with this list. A published round whose record is no longer retained
-    /// counts, because no total of it can be released again.
+    /// counts, and so does an abandoned one, because no total of either can be released again.
     pub fn is_in_chain(&self, chain: &Chain) -> bool {
         let version = self.round.get_output_version();
-        if version < chain.get_next_version() {
+        if chain.is_round_abandoned(self.round) {
+            true
+        } else if version < chain.get_next_version() {
             chain.get_version(version).is_none_or(|published| published.record.list.hash == self.list_hash)
         } else {
             chain.get_sealed_round(self.round).is_some_and(|sealed| sealed.summary.hash == self.list_hash)

@@ -45,9 +45,9 @@ impl AckedBlocks {
 }
 
 impl Chain {
-    /// Returns whether this chain holds the uploads and versions that `block` stands for.
+    /// Returns whether this chain holds the uploads and versions that `block` stands for, or has abandoned them.
     pub fn covers_block(&self, block: AckedBlock) -> bool {
-        self.get_acked_blocks().covers(block) || AckedBlocks::from_iter(self.get_upgrade_block()).covers(block)
+        self.get_checkpoint().covers_block(block) || AckedBlocks::from_iter(self.get_upgrade_block()).covers(block)
     }
 
     /// Returns what the first block of [`Rules::V3`] records for the earlier uploads, if it is the next block. The value

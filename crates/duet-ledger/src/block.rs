@@ -10,7 +10,7 @@ use duet_protocol::{
 
 use crate::chain::Delta;
 use crate::format::v1;
-use crate::{AckedBlock, Agreement, InheritedRetention, Manifest, Rules, SegmentId, TermId};
+use crate::{Abandonment, AckedBlock, Agreement, InheritedRetention, Manifest, Rules, SegmentId, TermId};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -145,6 +145,11 @@ impl BorshDeserialize for BlockBody {
 }
 
 impl BlockBody {
+    /// Returns the change of the agreement, if that is an abandonment.
+    pub fn get_abandonment(&self) -> Option<&Abandonment> {
+        self.agreement.as_ref()?.approval.get_abandonment()
+    }
+
     /// Returns the header's `body_hash`.
     pub(crate) fn compute_hash(&self) -> Digest {
         match self.rules {

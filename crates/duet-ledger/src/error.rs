@@ -53,6 +53,8 @@ pub enum LedgerError {
     StaleApproval { expected: u64, actual: u64 },
     #[error("this operator has already approved another change ({0}); withdraw that approval first")]
     ApprovalPending(CosignedChange),
+    #[error("the abandonment does not apply, because {0}")]
+    InvalidAbandonment(String),
     #[error(transparent)]
     Protocol(#[from] duet_protocol::Error),
 }

@@ -20,14 +20,16 @@ use parking_lot::Mutex;
 
 use crate::format::{Format1State, Snapshot, Stored};
 use crate::{
-    AckedBlock, Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot, LogEntry,
-    Policy, Proposal, RetentionPolicy, RoundAge, Rules, Settings,
+    AckedBlock, Approval, Block, BlockBody, Chain, Checkpoint, Command, CosignReply, LedgerError, LedgerSnapshot,
+    LogEntry, Policy, Proposal, RetentionPolicy, RoundAge, Rules, Settings,
 };
 
 /// The helper's last block agrees on a change. If the helper lost its ledger before the leader's commit, an empty block would
 /// replace that one. The next block proves the commit, and the leader proposes it at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct VoidableAgreement {
+    /// The change.
+    pub approval: Arc<Approval>,
     /// The co-signed retention before the block.
     pub previous_retention: Option<RetentionPolicy>,
 }
@@ -92,16 +94,16 @@ impl Ledger {
     }
 
     /// Helper: returns the agreement of the last block, if it has one.
-    pub fn get_voidable_agreement(&self) -> Option<VoidableAgreement> {
-        self.voidable_agreement
+    pub fn get_voidable_agreement(&self) -> Option<&VoidableAgreement> {
+        self.voidable_agreement.as_ref()
     }
 
     /// Helper: returns the answer to a proposal with `header`, or `None` if it must first be appended.
     pub fn get_cosign_reply(&self, header: &BlockHeader) -> Option<CosignReply> {
         match self.chain.get_head() {
             Some(head) if head.header == *header => Some(CosignReply::Signed(head.helper_signature)),
-            _ if header.height <= self.chain.get_height() => Some(CosignReply::LeaderIsBehind),
-            _ if header.height > self.chain.get_height() + 1 => Some(CosignReply::HelperIsBehind),
+            _ if header.height < self.chain.get_next_height() => Some(CosignReply::LeaderIsBehind),
+            _ if header.height > self.chain.get_next_height() => Some(CosignReply::HelperIsBehind),
             _ if self.extends_other_block(header) => Some(CosignReply::HelperIsBehind),
             _ => None,
         }
@@ -135,7 +137,7 @@ impl Ledger {
 
     /// Applies an entry that Raft has committed. An entry that fails changes nothing.
     pub fn apply(&mut self, entry: impl Into<LogEntry>) -> Result<(), LedgerError> {
-        let (entry, height) = (entry.into(), self.chain.get_height() + 1);
+        let (entry, height) = (entry.into(), self.chain.get_next_height());
         let is_legacy = matches!(entry.0, Stored::Format1(_) | Stored::Format2(_));
         let (result, is_divergence) = match entry.0 {
             _ if entry.get_author().is_some_and(|author| author != self.party) => {
@@ -166,7 +168,7 @@ impl Ledger {
             round_age: self.round_age,
             retention,
             confirmed_block: self.confirmed_block,
-            voidable_agreement: self.voidable_agreement,
+            voidable_agreement: self.voidable_agreement.clone(),
         }))
     }
 
@@ -207,7 +209,8 @@ impl Ledger {
                     (self.chain.get_change_count(), self.chain.get_retention_policy());
                 self.chain.apply(&block, proposal.attach_signature(helper_signature));
                 let has_agreement = proposal.body.rules >= Rules::V4 && self.chain.get_change_count() > change_count;
-                self.voidable_agreement = has_agreement.then_some(VoidableAgreement { previous_retention });
+                let approval = proposal.body.agreement.filter(|_| has_agreement).map(|agreement| agreement.approval);
+                self.voidable_agreement = approval.map(|approval| VoidableAgreement { approval, previous_retention });
             }
             Command::Commit(head) => {
                 let pending = self.match_pending(&head)?;
@@ -282,7 +285,7 @@ impl Ledger {
     /// Returns whether `header` has the next height, and follows another block than the last.
     fn extends_other_block(&self, header: &BlockHeader) -> bool {
         self.chain.get_head().is_some_and(|head| {
-            header.height == head.header.height + 1 && header.previous_hash != head.header.compute_hash()
+            header.height == self.chain.get_next_height() && header.previous_hash != head.header.compute_hash()
         })
     }
 

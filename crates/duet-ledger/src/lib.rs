@@ -4,6 +4,7 @@
 //! - [`Ledger`] is the state that an operator replicates with Raft: a chain, and the co-signing of its next block.
 //! - [`Proposer`] decides what the leader's next block holds.
 
+mod abandonment;
 mod acked_blocks;
 mod approval;
 mod blob;
@@ -19,6 +20,7 @@ mod rules;
 mod settings;
 mod time;
 
+pub use abandonment::{Abandonment, FileId, FileSet, LostBlocks, LostFiles};
 pub use acked_blocks::{AckedBlock, AckedBlocks};
 pub use approval::{Agreement, Approval, CosignedChange, Endorsement};
 pub use blob::{BlobId, Manifest, SegmentId};
@@ -27,8 +29,9 @@ pub use block::{
     Receipt, Submission, SubmissionResult, Verdict,
 };
 pub use chain::{
-    Chain, Checkpoint, InheritedRetention, OPEN_EPOCH_COUNT, RetainedModel, RetentionPolicy, RetentionState,
-    ScheduledChange, SealedRound, SignedModel, UploadStatus, compute_min_round_size, compute_released_round_size,
+    Chain, Checkpoint, InheritedRetention, MAX_UNPUBLISHED_ROUNDS, OPEN_EPOCH_COUNT, RetainedModel, RetentionPolicy,
+    RetentionState, ScheduledChange, SealedRound, SignedModel, UploadStatus, compute_min_round_size,
+    compute_released_round_size,
 };
 pub use command::{Change, Command, CosignReply, Proposal};
 pub use error::LedgerError;

@@ -150,6 +150,11 @@ impl<T> Proposer<T> {
     ) -> Option<NextBlock<T>> {
         let mut body = BlockBody { publication, round_size: self.policy.round_size, ..BlockBody::default() };
         body.agreement = self.agreement.take().filter(|agreement| chain.accepts_agreement(agreement, body.rules));
+        // An abandonment takes effect only in a block without a publication, a submission or a seal.
+        if body.get_abandonment().is_some() {
+            self.is_block_requested = true;
+            return Some(NextBlock { body: BlockBody { publication: None, ..body }, responders: Vec::new() });
+        }
         body.inherited_retention = self.inherited_retention.take();
         let mut responders = Vec::new();
         if !is_paused {

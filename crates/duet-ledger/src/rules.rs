@@ -23,7 +23,8 @@ pub enum Rules {
     /// The noise of a round depends on its list.
     V3 = 3,
     /// An agreed `min_round_size` applies to an open round that has waited for a day.
-    /// Both operators have one retention, which is part of the state.
+    /// Both operators have one retention, which is part of the state. They can abandon lost data, and agree on parameters
+    /// while another change awaits its round.
     #[default]
     V4 = 4,
 }

@@ -48,6 +48,7 @@ pub enum Domain {
     ChangedModel = 83,
     ChangedParameters = 84,
     RetentionSignature = 85,
+    Losses = 86,
     ExpirySignature = 96,
     ListingSignature = 97,
 }

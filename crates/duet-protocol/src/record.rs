@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
 use crate::{
-    Deployment, Digest, Domain, Error, OperatorChanges, Party, Round, Signable, Signature, UploadId, UploadTree,
+    Deployment, Digest, Domain, Error, Loss, OperatorChanges, Party, Round, Signable, Signature, UploadId, UploadTree,
     Version, hash_bytes, hash_value,
 };
 
@@ -120,7 +120,7 @@ pub fn decode_list(bytes: &[u8]) -> Result<Vec<UploadId>, Error> {
 /// Defines one published version. The records form a hash chain of their own.
 ///
 /// One byte of flags follows `list` in the binary encoding, and tells which optional fields are present. A record
-/// without `serving_hash`, `changes` and `gram_hash` thus has the encoding and the hash that it had before those fields existed.
+/// without the fields from `serving_hash` on thus has the encoding and the hash that it had before those fields existed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VersionRecord {
     /// The version that this record defines.
@@ -142,34 +142,50 @@ pub struct VersionRecord {
     /// See [`VersionRecord::compute_gram_hash`]. Only a version that was built under the ranking rule has a Gram matrix.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gram_hash: Option<Digest>,
+    /// What both operators have abandoned since the preceding version, and of this version's round.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
 }
 
 const NOISE_FLAG: u8 = 1;
 const SERVING_FLAG: u8 = 2;
 const CHANGES_FLAG: u8 = 4;
 const GRAM_FLAG: u8 = 8;
+const LOSSES_FLAG: u8 = 16;
 
 impl BorshSerialize for VersionRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes, gram_hash } =
-            self;
+        let Self {
+            version,
+            previous_hash,
+            list,
+            noise_contributions,
+            model_hash,
+            serving_hash,
+            changes,
+            gram_hash,
+            losses,
+        } = self;
+        let losses = Some(losses).filter(|losses| !losses.is_empty());
         let changes = Some(changes).filter(|changes| !changes.is_empty());
         let flags = noise_contributions.map_or(0, |_| NOISE_FLAG)
             | serving_hash.map_or(0, |_| SERVING_FLAG)
             | changes.map_or(0, |_| CHANGES_FLAG)
-            | gram_hash.map_or(0, |_| GRAM_FLAG);
+            | gram_hash.map_or(0, |_| GRAM_FLAG)
+            | losses.map_or(0, |_| LOSSES_FLAG);
         BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
         let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
         hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))?;
         changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))?;
-        gram_hash.map_or(Ok(()), |hash| BorshSerialize::serialize(&hash, writer))
+        gram_hash.map_or(Ok(()), |hash| BorshSerialize::serialize(&hash, writer))?;
+        losses.map_or(Ok(()), |losses| BorshSerialize::serialize(losses, writer))
     }
 }
 
 impl BorshDeserialize for VersionRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG) != 0 {
+        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG | LOSSES_FLAG) != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
         }
         let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
@@ -181,7 +197,22 @@ impl BorshDeserialize for VersionRecord {
         }
         let changes = changes.unwrap_or_default();
         let gram_hash = (flags & GRAM_FLAG != 0).then(|| Digest::deserialize_reader(reader)).transpose()?;
-        Ok(Self { version, previous_hash, list, noise_contributions, model_hash, serving_hash, changes, gram_hash })
+        let losses = (flags & LOSSES_FLAG != 0).then(|| Vec::<Loss>::deserialize_reader(reader)).transpose()?;
+        if losses.as_ref().is_some_and(Vec::is_empty) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a record must omit empty losses"));
+        }
+        let losses = losses.unwrap_or_default();
+        Ok(Self {
+            version,
+            previous_hash,
+            list,
+            noise_contributions,
+            model_hash,
+            serving_hash,
+            changes,
+            gram_hash,
+            losses,
+        })
     }
 }
 
@@ -191,7 +222,7 @@ impl VersionRecord {
         hash_value(Domain::VersionRecord, &self.fold_optional_fields())
     }
 
-    /// Returns the record that is hashed, whose `model_hash` also covers `serving_hash`, `changes` and `gram_hash`.
+    /// Returns the record that is hashed, whose `model_hash` also covers the fields from `serving_hash` on.
     /// Every release can verify it.
     pub fn fold_optional_fields(&self) -> Self {
         let mut record = self.fold_hashes();
@@ -210,9 +241,14 @@ impl VersionRecord {
         if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
     }
 
+    /// Folds `serving_hash`, and then `losses`.
     fn fold_serving_hash(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
-        Self { model_hash: self.serving_hash.map_or(self.model_hash, fold), serving_hash: None, ..self.clone() }
+        let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
+        if !self.losses.is_empty() {
+            model_hash = hash_value(Domain::Losses, &(model_hash, &self.losses));
+        }
+        Self { model_hash, serving_hash: None, losses: Vec::new(), ..self.clone() }
     }
 
     /// Returns the shortest record with the same hash that still shows the parameters in force.
@@ -223,7 +259,7 @@ impl VersionRecord {
             model_hash = hash_value(Domain::ChangedModel, &(model_hash, folded_changes));
         }
         let changes = OperatorChanges { parameters: self.changes.parameters, ..OperatorChanges::default() };
-        Self { model_hash, serving_hash: None, changes, ..self.clone() }
+        Self { model_hash, serving_hash: None, changes, losses: Vec::new(), ..self.clone() }
     }
 
     /// Hashes the Gram matrix of a version's serving rows.

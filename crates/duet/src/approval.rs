@@ -15,8 +15,18 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the approval of `change` as the next change, unless this operator has approved another.
 pub fn create_approval(status: &ChangeStatus, change: CosignedChange) -> Result<Approval> {
-    let approval = Approval { sequence_number: status.agreed_count, change };
-    if let Some(scheduled) = &status.scheduled_change {
+    let mut approval = Approval { sequence_number: status.agreed_count, change };
+    if approval.abandons_blocks() {
+        approval.sequence_number = 0;
+    }
+    let may_overtake = match approval.change {
+        CosignedChange::Restore { .. } => false,
+        CosignedChange::SetParameters(parameters) => {
+            status.scheduled_round.is_none() && status.waiting_parameters != Some(parameters)
+        }
+        CosignedChange::Abandon(_) => true,
+    };
+    if let Some(scheduled) = status.scheduled_change.as_ref().filter(|_| !may_overtake) {
         bail!("the operators have agreed on a change that is not yet published ({scheduled}); see `duet status`");
     }
     if let Some(pending) = &status.own_approval {
@@ -30,6 +40,7 @@ pub fn create_approval(status: &ChangeStatus, change: CosignedChange) -> Result<
 }
 
 /// Waits for the publication of this operator's `approval`, unless that depends on the other administrator or on phones.
+/// An abandonment applies at its agreement.
 pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
     println!("Approved: {}.", approval.change);
     let (hash, deadline) = (approval.compute_hash(), Instant::now() + PUBLICATION_TIMEOUT);
@@ -37,7 +48,10 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
     sleep(2 * TIMING.exchange_interval).await;
     let mut is_agreed = false;
     loop {
-        let status = admin.get_synchronized_status().await?;
+        let status = match approval.abandons_blocks() {
+            true => admin.get_ledger_status().await?,
+            false => admin.get_synchronized_status().await?,
+        };
         let changes = &status.changes;
         // An operator signs only the change that it approves, so an approval that is still the latest is the agreed one.
         ensure!(
@@ -45,8 +59,12 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
             "another command has withdrawn or replaced the approval ({}), or most coordinators have restarted; see `duet status`",
             approval.change
         );
-        is_agreed = changes.agreed_count > approval.sequence_number;
-        if changes.is_published(approval.sequence_number) {
+        if approval.get_abandonment().is_some() && changes.own_approval.is_none() && status.is_synchronized {
+            println!("Both operators have approved the abandonment, and it is in effect.");
+            return Ok(());
+        }
+        is_agreed = changes.agreed_count > approval.sequence_number && approval.get_abandonment().is_none();
+        if is_agreed && changes.is_published(approval.sequence_number) {
             println!("Both operators have approved the change, and it is published.");
             return Ok(());
         }
@@ -54,6 +72,7 @@ pub async fn report_outcome(admin: &Admin, approval: &Approval) -> Result<()> {
             true => {
                 !(1..status.min_round_size).contains(&status.open_upload_count) || changes.scheduled_round.is_some()
             }
+            false if changes.is_proposed || changes.own_approval.is_none() => true,
             false => {
                 changes.deferral_reason.is_none()
                     && changes.peer_approval.as_ref().is_some_and(|peer| peer.hash == hash && !peer.is_deferred)

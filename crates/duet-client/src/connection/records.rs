@@ -11,8 +11,8 @@ use super::Connection;
 use super::directory::ReadOrder;
 use crate::Error;
 
-/// A record and its header take under 2 KiB in JSON.
-const MAX_VERSION_BYTES: usize = 16 << 10;
+/// A record and its header take under 2 KiB in JSON, unless it lists losses.
+const MAX_VERSION_BYTES: usize = 1 << 20;
 /// A round has at most two operator updates, each with 512 hashes.
 const MAX_OPERATOR_UPDATES_BYTES: usize = 128 << 10;
 /// No valid `max_round_size` allows a longer list. The value that a round had may differ from the deployment's first.

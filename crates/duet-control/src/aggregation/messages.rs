@@ -157,9 +157,9 @@ pub struct ReducePlan {
     pub list_hash: Digest,
     /// What each total must carry. It comes from the co-signed batches.
     pub multiset_hash: MultisetHash,
-    /// Whether the round holds an upload without a checksum. Only replicated totals are then released, because a
-    /// checksum would cover the other uploads alone, which may be few.
-    pub holds_legacy_uploads: bool,
+    /// Without a first pass, only replicated totals are released. The round's widths are lost, or it holds an upload without
+    /// a checksum, so that a checksum would cover the other uploads alone, which may be few.
+    pub has_first_pass: bool,
     /// Selects the noise in the differential-privacy mode.
     pub noise_context: NoiseContext,
     /// The accumulators of each further pass by its ID, and those of the first pass under `None`.

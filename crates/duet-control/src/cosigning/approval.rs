@@ -33,7 +33,7 @@ impl Cosigner {
 
     /// Returns the approval of the next change of `chain`, if there is one.
     pub fn get_approval(&self, chain: &Chain) -> Option<&Arc<Approval>> {
-        self.get_latest_approval().filter(|approval| approval.sequence_number == chain.get_change_count())
+        self.get_latest_approval().filter(|approval| chain.is_next_approval(approval))
     }
 
     /// Approves the next change of `chain`. A repeated approval succeeds, also if it has been used meanwhile.

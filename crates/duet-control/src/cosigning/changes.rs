@@ -48,6 +48,10 @@ pub struct ChangeStatus {
     pub peer_approval: Option<ApprovalSummary>,
     /// The agreed change that is not yet published, in words.
     pub scheduled_change: Option<String>,
+    /// The sequence number of that change. Parameters that are agreed later are published with it.
+    pub scheduled_sequence_number: Option<u64>,
+    /// The agreed parameters that await their round.
+    pub waiting_parameters: Option<MutableParameters>,
     /// The round of that change, once it is sealed.
     pub scheduled_round: Option<Round>,
     /// Whether the latest version has rows that await a reversal.
@@ -64,7 +68,7 @@ impl ChangeStatus {
 
     /// Returns whether the change with `sequence_number` is published.
     pub fn is_published(&self, sequence_number: u64) -> bool {
-        self.agreed_count > sequence_number + u64::from(self.scheduled_change.is_some())
+        self.scheduled_sequence_number.unwrap_or(self.agreed_count) > sequence_number
     }
 }
 
@@ -76,18 +80,23 @@ impl Cosigner {
             hash: approval.compute_hash(),
             description: approval.change.to_string(),
             is_stored: scheduler.stores_blobs(&approval.list_blobs()),
-            is_deferred: self.find_deferral_reason(chain).is_some(),
+            is_deferred: self.find_deferral_reason(chain, scheduler).is_some(),
         })
     }
 
-    fn find_deferral_reason(&self, chain: &Chain) -> Option<String> {
-        chain.check_max_round_size(&self.get_approval(chain)?.change).err().map(|error| error.to_string())
+    fn find_deferral_reason(&self, chain: &Chain, scheduler: &Scheduler) -> Option<String> {
+        let approval = self.get_approval(chain)?;
+        let error = chain.check_change(&approval.change).err().map(|error| error.to_string());
+        error.or_else(|| scheduler.find_contradiction(chain, approval.get_abandonment()?))
     }
 
     /// Returns what this operator can state about its pending approval, once it has stored the change's rows.
     pub fn find_endorsement(&self, chain: &Chain, scheduler: &Scheduler) -> Option<Endorsement> {
-        let approval =
-            self.get_approval(chain).filter(|own| self.is_synchronized && scheduler.stores_blobs(&own.list_blobs()))?;
+        let approval = self.get_approval(chain).filter(|own| {
+            (self.is_synchronized || own.abandons_blocks())
+                && scheduler.stores_blobs(&own.list_blobs())
+                && own.get_abandonment().is_none_or(|lost| scheduler.find_contradiction(chain, lost).is_none())
+        })?;
         Some(Endorsement { approval_hash: approval.compute_hash(), epoch: chain.get_epoch() })
     }
 
@@ -113,35 +122,47 @@ impl Cosigner {
     pub fn get_change_status(&self, now: Duration, ledger: &Ledger, scheduler: &Scheduler) -> ChangeStatus {
         let (chain, peer) = (ledger.get_chain(), self.get_peer_status(now));
         let scheduled = chain.get_scheduled_change();
+        // Two old ledgers can have different numbers of changes.
+        let abandons_blocks = self.get_approval(chain).is_some_and(|approval| approval.abandons_blocks());
         let status = ChangeStatus {
             agreed_count: chain.get_change_count(),
             parameters: (&chain.get_parameters()).into(),
             retention: chain.get_retention_policy(),
             own_approval: self.summarize_approval(chain, scheduler),
-            deferral_reason: self.find_deferral_reason(chain),
+            deferral_reason: self.find_deferral_reason(chain, scheduler),
             is_proposed: find_proposed_change(ledger).is_some(),
             unresolved_block: self.resolution.unresolved_block.clone(),
             latest_approval_hash: self.get_latest_approval().map(|approval| approval.compute_hash()),
             peer_approval: peer
-                .filter(|peer| peer.change_count == chain.get_change_count())
+                .filter(|peer| peer.change_count == chain.get_change_count() || abandons_blocks)
                 .and_then(|peer| peer.approval.clone()),
             scheduled_change: scheduled.map(|scheduled| scheduled.approval.change.to_string()),
+            scheduled_sequence_number: scheduled.map(|scheduled| scheduled.approval.sequence_number),
+            waiting_parameters: chain.get_waiting_parameters(),
             scheduled_round: scheduled.and_then(|scheduled| scheduled.round),
             is_reversal_pending: chain
                 .get_latest_version()
                 .is_some_and(|latest| latest.record.changes.next_reversal.is_some()),
         };
-        let Some((agreement, scheduled)) = ledger.get_voidable_agreement().zip(scheduled) else { return status };
-        let (hash, description) = (scheduled.approval.compute_hash(), scheduled.approval.change.to_string());
+        let Some(agreement) = ledger.get_voidable_agreement() else { return status };
+        let (hash, description) = (agreement.approval.compute_hash(), agreement.approval.change.to_string());
         let approval = Some(ApprovalSummary { hash, description, is_stored: true, is_deferred: false });
-        ChangeStatus {
-            agreed_count: scheduled.approval.sequence_number,
-            parameters: (&chain.get_published_parameters()).into(),
+        let status = ChangeStatus {
+            agreed_count: chain.get_change_count() - 1,
             retention: agreement.previous_retention,
             own_approval: approval.clone(),
             is_proposed: true,
             peer_approval: approval,
+            ..status
+        };
+        if scheduled.is_none_or(|scheduled| scheduled.approval != agreement.approval) {
+            return status;
+        }
+        ChangeStatus {
+            parameters: (&chain.get_published_parameters()).into(),
             scheduled_change: None,
+            scheduled_sequence_number: None,
+            waiting_parameters: None,
             scheduled_round: None,
             ..status
         }

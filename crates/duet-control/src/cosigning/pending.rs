@@ -64,5 +64,5 @@ pub fn check_pause(ledger: &Ledger, body: &BlockBody, is_paused: bool) -> Result
 
 /// Returns the change that `body` can schedule as the next block of `chain`.
 pub(super) fn find_change<'a>(chain: &Chain, body: &'a BlockBody) -> Option<&'a Arc<Approval>> {
-    Some(&body.agreement.as_ref()?.approval).filter(|approval| approval.sequence_number == chain.get_change_count())
+    Some(&body.agreement.as_ref()?.approval).filter(|approval| chain.is_next_approval(approval))
 }

@@ -167,7 +167,9 @@ impl Aggregation {
         membership: &mut Membership,
         copy_count: usize,
     ) -> bool {
-        if self.mismatches.resolve_reports(now, round, membership, || hash_round(&self.multiset_key, chain, round)) {
+        if self.mismatches.resolve_reports(now, round, membership, || hash_round(&self.multiset_key, chain, round))
+            || self.plan.as_ref().is_some_and(|plan| plan.has_first_pass != chain.has_first_pass(round))
+        {
             self.evaluation.restart_round(now, round, membership);
             (self.passes, self.plan) = (Passes::new(round), None);
             membership.broadcast_command(WorkerCommand::SetPasses(Arc::default()));
@@ -181,7 +183,7 @@ impl Aggregation {
         }
         self.passes.assign_parts(now, membership, copy_count);
         let plan = self.update_plan(round, chain, membership);
-        plan.holds_legacy_uploads || plan.sources.contains_key(&None)
+        !plan.has_first_pass || plan.sources.contains_key(&None)
     }
 
     /// Sends the plan of the sealed `round` if it has changed, and returns it.
@@ -210,14 +212,14 @@ impl Aggregation {
         self.mismatches = Mismatches::default();
         let multiset_hash =
             earlier.map_or_else(|| hash_round(&self.multiset_key, chain, round), |plan| plan.multiset_hash);
-        let holds_legacy_uploads = chain.holds_legacy_uploads(round);
+        let has_first_pass = chain.has_first_pass(round);
         let list_hash = chain.get_sealed_round(round).expect("the round is sealed").summary.hash;
         let noise_context = chain.get_noise_context(round).expect("the round is sealed");
         let plan = Arc::new(ReducePlan {
             round,
             list_hash,
             multiset_hash,
-            holds_legacy_uploads,
+            has_first_pass,
             noise_context,
             sources,
             running_passes,

@@ -68,16 +68,22 @@ impl Build {
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
         let has_unchecked_uploads =
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
+        let replacement = chain.get_replacement();
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             hash,
-            serving_hash: manifest.serving_shards.get(index as usize).copied(),
+            serving_hash: manifest
+                .serving_shards
+                .get(index as usize)
+                .copied()
+                .filter(|_| !replacement.contains_key(&index)),
             list_hash: sealed_round.summary.hash,
             upload_count: sealed_round.summary.upload_count,
             rule,
             rounds_per_epoch: learning.rounds_per_epoch,
             checks_every_row: parameters.is_every_row_checked(),
             has_unchecked_uploads,
-            reversal_hash: manifest.reversal_parts.get(&index).copied(),
+            reversal_hash: manifest.reversal_parts.get(&index).copied().filter(|_| !replacement.contains_key(&index)),
+            replacement: replacement.get(&index).copied(),
             restore: updates.iter().find_map(|update| match update.origin {
                 UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),
                 UpdateOrigin::Reversal(_) => None,

@@ -53,6 +53,6 @@ impl Claims {
         if CLOSING_FACTOR * in_flight_count as f64 >= remaining_count.into() {
             self.closing_round = Some(round);
         }
-        (self.closing_round != Some(round) && !chain.holds_legacy_uploads(round)).then_some(round)
+        (self.closing_round != Some(round) && chain.has_first_pass(round)).then_some(round)
     }
 }

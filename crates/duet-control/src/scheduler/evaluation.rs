@@ -74,7 +74,7 @@ enum BatchState {
 }
 
 impl Evaluation {
-    /// Adds the chain's new batches and drops its published rounds. A round with legacy uploads has no first pass.
+    /// Adds the chain's new batches and drops its published rounds.
     pub(super) fn synchronize_rounds(
         &mut self,
         now: Duration,
@@ -89,14 +89,15 @@ impl Evaluation {
                 self.restart_round(now, round, membership);
             }
         }
-        for (_, mut work) in self.rounds.extract_if(.., |round, _| !chain.get_batches().contains_key(round)) {
+        let has_work = |round: &Round| chain.get_batches().contains_key(round) && chain.has_first_pass(*round);
+        for (_, mut work) in self.rounds.extract_if(.., |round, _| !has_work(round)) {
             work.free_batches(now, membership, |_| true);
             for deadline in [&mut self.deadline, &mut self.subtraction_deadline] {
                 deadline.start_round(|worker| membership.is_active(worker));
             }
         }
         let state = BatchState::Unassigned(now + CLAIM_DELAY + 2 * membership.get_batch_interval());
-        for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| !chain.holds_legacy_uploads(**round)) {
+        for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| chain.has_first_pass(**round)) {
             let work = self.rounds.entry(round).or_default();
             for (batch_index, batch) in (0..).zip(batches).skip(work.batches.len()) {
                 let uploads = UploadSet::from(&**batch);

@@ -12,6 +12,7 @@ mod claims;
 mod deadline;
 mod evaluation;
 mod evaluation_deadline;
+mod losses;
 mod membership;
 mod mismatch;
 mod passes;
@@ -32,6 +33,7 @@ use std::time::Duration;
 use aggregation::Aggregation;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Secret, Version};
+use losses::Reconstructions;
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
 use roles::RoleBalancer;
@@ -124,6 +126,7 @@ pub struct Scheduler {
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
     storage: Storage,
+    reconstructions: Reconstructions,
     aggregation: Aggregation,
     /// The release records that workers have reported in this term, or the later one of a plan.
     releases: BTreeSet<Release>,
@@ -152,6 +155,7 @@ impl Scheduler {
             roles: RoleBalancer::default(),
             notices: Vec::new(),
             storage: Storage::default(),
+            reconstructions: Reconstructions::default(),
             aggregation: Aggregation::new(multiset_key),
             releases: BTreeSet::new(),
             distributed_release: None,
@@ -229,12 +233,18 @@ impl Scheduler {
                     }
                 }
                 Event::Lost(blob) => self.storage.remove_copy(blob, id),
-                Event::Damaged(blob) => self.storage.add_damaged_copy(blob, id),
+                Event::Damaged(blob) => {
+                    self.storage.add_damaged_copy(blob, id);
+                    self.reconstructions.record_damaged_copy(blob);
+                }
                 Event::Aggregation(event) => {
                     let wrong_workers = self.aggregation.handle_event(now, id, event, &mut self.membership);
                     self.record_wrong_results(now, wrong_workers);
                 }
                 Event::TaskEnded(task) => {
+                    if let Some(blob) = task.get_repaired_blob().filter(|blob| !self.has_intact_copy(blob)) {
+                        self.reconstructions.record_failed_restore(blob);
+                    }
                     if let Some(worker) = self.membership.workers.get_mut(&id) {
                         worker.tasks.remove(&task);
                         if task.get_repaired_blob().is_some() {

@@ -153,7 +153,7 @@ impl Storage {
     }
 
     /// Returns the blobs in `range` that have a copy, which may be damaged. A blob can be repeated.
-    fn list_stored_blobs(&self, range: Range<BlobId>) -> impl Iterator<Item = BlobId> {
+    pub(super) fn list_stored_blobs(&self, range: Range<BlobId>) -> impl Iterator<Item = BlobId> {
         let damaged = self.damaged_copies.range((range.start, WorkerId(0))..(range.end, WorkerId(0)));
         self.holders.range(range).map(|(blob, _)| *blob).chain(damaged.map(|(blob, _)| *blob))
     }

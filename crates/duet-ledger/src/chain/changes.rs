@@ -11,7 +11,7 @@ use duet_protocol::{
 use super::round_size::compute_min_round_size;
 use super::summary::Summary;
 use super::{Chain, OPEN_EPOCH_COUNT};
-use crate::{Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
+use crate::{Abandonment, Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
 
 impl CosignedChange {
     /// Returns the options of a change that sets any part of the retention.
@@ -43,13 +43,28 @@ pub struct ScheduledChange {
 impl Summary {
     pub(super) fn schedule_change(&mut self, approval: Arc<Approval>) {
         self.extension.changes.count += 1;
-        self.extension.changes.scheduled = Some(ScheduledChange { approval, round: None });
+        match (&self.extension.changes.scheduled, &approval.change) {
+            (Some(_), CosignedChange::SetParameters(parameters)) => {
+                self.extension_v4.later_parameters = Some(*parameters)
+            }
+            _ => self.extension.changes.scheduled = Some(ScheduledChange { approval, round: None }),
+        }
+    }
+
+    /// Returns the agreed parameters that await their round.
+    pub(super) fn get_waiting_parameters(&self) -> Option<MutableParameters> {
+        let scheduled = self.extension.changes.scheduled.as_ref().filter(|scheduled| scheduled.round.is_none())?;
+        match scheduled.approval.change {
+            CosignedChange::SetParameters(parameters) => self.extension_v4.later_parameters.or(Some(parameters)),
+            _ => self.extension_v4.later_parameters,
+        }
     }
 
     /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
     pub(super) fn seal_change_round(&mut self) {
-        let Summary { rules, counters, extension, extension_v3, .. } = self;
-        if let Some(ScheduledChange { approval, round: round @ None }) = &mut extension.changes.scheduled
+        let parameters = self.get_waiting_parameters();
+        let Summary { rules, counters, extension, extension_v3, extension_v4 } = self;
+        if let Some(ScheduledChange { round: round @ None, .. }) = &mut extension.changes.scheduled
             && counters.open_upload_count == 0
             && !counters.are_rounds_full()
         {
@@ -58,9 +73,8 @@ impl Summary {
                 extension_v3.min_base_version = counters.open_round.get_output_version();
             }
             counters.open_next_round();
-            if let CosignedChange::SetParameters(parameters) = approval.change {
-                extension.changes.parameters = Some(parameters);
-            }
+            extension.changes.parameters = parameters.or(extension.changes.parameters);
+            extension_v4.later_parameters = None;
         }
     }
 }
@@ -69,6 +83,11 @@ impl Chain {
     /// Returns the parameters of the open round.
     pub fn get_parameters(&self) -> Parameters {
         self.deployment.get_parameters().apply_changes(self.state.summary.extension.changes.parameters)
+    }
+
+    /// Returns the agreed parameters that await their round.
+    pub fn get_waiting_parameters(&self) -> Option<MutableParameters> {
+        self.state.summary.get_waiting_parameters()
     }
 
     /// Returns the version that the latest change with a sealed round produces. No upload from before it enters a round.
@@ -106,6 +125,14 @@ impl Chain {
         self.state.summary.extension.changes.count
     }
 
+    /// Returns whether `approval` is of the next change, and so is neither used nor void.
+    pub fn is_next_approval(&self, approval: &Approval) -> bool {
+        match approval.get_abandonment() {
+            Some(Abandonment::Blocks(blocks)) => !self.covers_block(blocks.block),
+            _ => approval.sequence_number == self.get_change_count(),
+        }
+    }
+
     /// Returns the agreed change that is not yet published.
     pub fn get_scheduled_change(&self) -> Option<&ScheduledChange> {
         self.state.summary.extension.changes.scheduled.as_ref()
@@ -136,29 +163,43 @@ impl Chain {
             && input_version.is_some_and(|version| version.record.changes.next_reversal.is_some())
     }
 
-    /// Returns whether `agreement` schedules its change if it is in the next block, which has `rules`.
+    /// Returns whether `agreement` takes effect if it is in the next block, which has `rules`.
     pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement, rules: Rules) -> bool {
         let key = &self.deployment.get_profile(Party::Helper).keys.identity;
-        self.get_latest_version().is_some()
-            && self.get_scheduled_change().is_none()
-            && approval.sequence_number == self.get_change_count()
+        let is_in_turn = || match (&approval.change, self.get_scheduled_change()) {
+            (CosignedChange::Abandon(abandonment), _) => {
+                rules >= Rules::V4 && self.check_abandonment(abandonment).is_ok()
+            }
+            (CosignedChange::SetParameters(_), Some(scheduled)) => rules >= Rules::V4 && scheduled.round.is_none(),
+            (_, scheduled) => scheduled.is_none() && self.get_latest_version().is_some(),
+        };
+        self.is_next_approval(approval)
             && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
             && (self.get_retention_policy().is_some() || approval.change.find_retention_options().is_none())
             && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
             && endorsement.value.approval_hash == approval.compute_hash()
             && endorsement.verify(key, self.deployment.get_id()).is_ok()
+            && is_in_turn()
     }
 
     /// Returns the error that an administrator gets for `approval`.
     pub fn check_approval(&self, approval: &Approval) -> Result<(), LedgerError> {
         let (expected, actual) = (self.get_change_count(), approval.sequence_number);
-        if actual != expected {
+        if actual != expected && !approval.abandons_blocks() {
             return Err(LedgerError::StaleApproval { expected, actual });
         }
         if let CosignedChange::SetParameters(parameters) = approval.change {
             self.deployment.get_parameters().validate_changes(parameters)?;
         }
-        self.check_max_round_size(&approval.change)
+        self.check_change(&approval.change)
+    }
+
+    /// Returns why `change` cannot be agreed in the present state, which may differ from that at its approval.
+    pub fn check_change(&self, change: &CosignedChange) -> Result<(), LedgerError> {
+        match change {
+            CosignedChange::Abandon(abandonment) => self.check_abandonment(abandonment),
+            _ => self.check_max_round_size(change),
+        }
     }
 
     /// Returns what the record of the next version says about the operators' changes, if it has `manifest`.
@@ -168,10 +209,7 @@ impl Chain {
         let compute_hash = |update: OperatorUpdate| update.compute_hash();
         OperatorChanges {
             change_count: previous.change_count + u64::from(approval.is_some()),
-            parameters: match approval.map(|approval| &approval.change) {
-                Some(CosignedChange::SetParameters(parameters)) => Some(*parameters),
-                _ => previous.parameters,
-            },
+            parameters: approval.map_or(previous.parameters, |_| self.state.summary.extension.changes.parameters),
             reversal: previous.next_reversal,
             restore: approval.and_then(Approval::get_update).map(compute_hash),
             next_reversal: manifest.get_reversal(self.get_next_version()).map(compute_hash),
@@ -195,6 +233,9 @@ impl Chain {
         let pending_parts = match origin {
             UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
             UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
+            UpdateOrigin::Restore(number) if self.get_replacement().get(&index) == Some(&(number, hash)) => {
+                return false;
+            }
             UpdateOrigin::Reversal(version) if self.is_reversal_unknown(version) => return false,
             UpdateOrigin::Reversal(version) => self
                 .state

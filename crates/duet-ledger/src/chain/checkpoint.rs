@@ -10,7 +10,7 @@ use duet_protocol::{
 };
 
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
-use crate::{AckedBlocks, Batch, LedgerError, Manifest};
+use crate::{AckedBlock, AckedBlocks, Batch, LedgerError, Manifest};
 
 /// The state of a chain after a co-signed block. Cloning it copies pointers, not lists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,11 @@ impl Checkpoint {
     /// Returns the acked blocks of its chain.
     pub fn get_acked_blocks(&self) -> &AckedBlocks {
         &self.summary.extension_v3.acked_blocks
+    }
+
+    /// Returns whether its chain holds `block`, or has abandoned the blocks of that height, whatever their branch.
+    pub fn covers_block(&self, block: AckedBlock) -> bool {
+        self.get_acked_blocks().covers(block) || block.height < self.summary.extension_v4.losses.min_height
     }
 
     /// Checks that both operators signed exactly this state, so that adopting it takes nothing on trust.
@@ -80,13 +85,16 @@ impl Checkpoint {
         checks.iter().find(|(_, is_valid)| !is_valid()).map_or(Ok(()), |(name, _)| Err(LedgerError::Checkpoint(name)))
     }
 
-    /// Each record must have the hash that its successor names or, before a gap, both operators' signatures.
+    /// Each record must have the hash that its successor names or, before a gap, both operators' signatures. Those also
+    /// suffice before abandoned blocks, where the records can be from two branches.
     fn has_valid_history(&self, deployment: &Deployment) -> bool {
         let counters = &self.summary.counters;
         let (mut successor, mut expected_hash) = (counters.next_version, counters.record_hash);
+        let resumed_version = self.summary.extension_v4.losses.first_listed_round.get_input_version();
         let is_chained = self.history.iter().rev().all(|(&number, version)| {
             let is_authentic = match successor.0.checked_sub(number.0) {
-                Some(1) => version.record.compute_hash() == expected_hash,
+                Some(1) if version.record.compute_hash() == expected_hash => true,
+                Some(1) if number >= resumed_version => false,
                 _ => version.verify(deployment).is_ok(),
             };
             (successor, expected_hash) = (number, version.record.previous_hash);
@@ -97,7 +105,7 @@ impl Checkpoint {
 
     fn has_valid_lists(&self, deployment: &Deployment) -> bool {
         let counters = &self.summary.counters;
-        let first_round = counters.get_oldest_listed_round(deployment.get_parameters().max_staleness);
+        let first_round = self.summary.get_oldest_listed_round(deployment.get_parameters().max_staleness);
         let expected_rounds = (first_round.0..counters.get_oldest_unpublished_round().0).map(Round);
         self.lists.keys().copied().eq(expected_rounds)
             && self.lists.iter().all(|(round, list)| {

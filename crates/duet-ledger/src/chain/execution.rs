@@ -7,12 +7,14 @@ use std::sync::Arc;
 use duet_protocol::{BlockHeader, DeviceId, Digest, Party, Round, UploadId, UploadTree, Version, VersionRecord};
 use rayon::prelude::*;
 
+use super::abandonment::AbandonmentDelta;
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{
-    AckedBlock, Attestation, Batch, Block, BlockBody, CheckedUpload, CosignedChange, Decline, InheritedRetention,
-    MAX_SEGMENT_UPLOADS, Manifest, Publication, RetentionState, Rules, SegmentId, Submission, Verdict,
+    AckedBlock, Approval, Attestation, Batch, Block, BlockBody, CheckedUpload, CosignedChange, Decline,
+    InheritedRetention, MAX_SEGMENT_UPLOADS, Manifest, Publication, RetentionState, Rules, SegmentId, Submission,
+    Verdict,
 };
 
 /// About 2 ms of work, so that a small block stays on the calling thread.
@@ -26,6 +28,7 @@ pub(crate) struct Delta {
     pub(super) summary: Summary,
     pub(super) segments: Vec<SegmentId>,
     pub(super) batches: Vec<(Round, Arc<Batch>)>,
+    pub(super) abandonment: Option<Box<AbandonmentDelta>>,
 }
 
 impl Delta {
@@ -41,7 +44,14 @@ impl Chain {
         let mut execution = Execution {
             chain: self,
             round_size: body.round_size,
-            delta: Delta { publication: None, hour_mark: None, summary, segments: Vec::new(), batches: Vec::new() },
+            delta: Delta {
+                publication: None,
+                hour_mark: None,
+                summary,
+                segments: Vec::new(),
+                batches: Vec::new(),
+                abandonment: None,
+            },
             segments: HashSet::new(),
             uploads: HashMap::new(),
             devices: HashSet::new(),
@@ -58,12 +68,7 @@ impl Chain {
             && execution.has_rules(Rules::V2)
             && self.accepts_agreement(agreement, execution.delta.summary.rules)
         {
-            execution.delta.summary.schedule_change(agreement.approval.clone());
-            execution.change_retention(&agreement.approval.change);
-            // The open round may already have the largest size that the change allows.
-            if execution.has_rules(Rules::V3) {
-                execution.seal_if_at_least(u32::MAX);
-            }
+            execution.execute_change(&agreement.approval, body);
         }
         execution.delta.summary.seal_change_round();
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.
@@ -84,13 +89,13 @@ impl Chain {
             execution.delta.summary.extension_v3.acked_blocks.extend(self.get_upgrade_block());
         }
         if body.rules >= Rules::V3 && execution.has_changed_rounds() {
-            let block = AckedBlock { height: self.get_height() + 1, term_id: body.term_id };
+            let block = AckedBlock { height: self.get_next_height(), term_id: body.term_id };
             execution.delta.summary.extension_v3.acked_blocks.extend([block]);
         }
         let Execution { delta, acks, .. } = execution;
         let ack_tree = UploadTree::new(&acks);
         let header = BlockHeader {
-            height: self.get_height() + 1,
+            height: self.get_next_height(),
             previous_hash: self.compute_head_hash(),
             body_hash: body.compute_hash(),
             state_hash: delta.summary.compute_hash(),
@@ -163,6 +168,24 @@ impl Execution<'_> {
         }
     }
 
+    /// Executes the accepted `approval` in `body`.
+    fn execute_change(&mut self, approval: &Arc<Approval>, body: &BlockBody) {
+        if let Some(abandonment) = approval.get_abandonment() {
+            // These entries would be executed on the rounds from before the abandonment.
+            if body.publication.is_none() && body.submissions.is_empty() && body.seal.is_none() {
+                self.delta.abandonment =
+                    Some(self.chain.execute_abandonment(abandonment, &mut self.delta.summary).into());
+            }
+            return;
+        }
+        self.delta.summary.schedule_change(approval.clone());
+        self.change_retention(&approval.change);
+        // The open round may already have the largest size that the change allows.
+        if self.has_rules(Rules::V3) {
+            self.seal_if_at_least(u32::MAX);
+        }
+    }
+
     /// Applies the retention of an agreed `change` at once, because full disks can keep its round from being sealed.
     fn change_retention(&mut self, change: &CosignedChange) {
         let (Chain { deployment, state, .. }, retention) = (self.chain, &mut self.delta.summary.extension_v4.retention);
@@ -175,9 +198,11 @@ impl Execution<'_> {
         self.delta.summary.rules >= rules
     }
 
-    /// Returns whether an upload was listed, or a round was sealed or published. Version 0 is the same in every chain.
+    /// Returns whether an upload was listed, a round was sealed or published, or data was abandoned. Version 0 is the same in
+    /// every chain.
     fn has_changed_rounds(&self) -> bool {
         !self.delta.batches.is_empty()
+            || self.delta.abandonment.is_some()
             || self.delta.summary.counters.open_round != self.chain.get_open_round()
             || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))
     }
@@ -196,6 +221,7 @@ impl Execution<'_> {
         if self.has_rules(Rules::V2) {
             self.mark_hour(record.version);
         }
+        self.delta.summary.extension_v4.losses.record_publication(record.version, self.chain);
         let summary = &mut self.delta.summary.counters;
         if let Some(round) = record.version.get_source_round() {
             self.delta.summary.extension.changes.scheduled.take_if(|scheduled| scheduled.round == Some(round));
@@ -284,7 +310,7 @@ impl Execution<'_> {
         if self.delta.summary.counters.open_round < window.end && !precedes_change {
             return None;
         }
-        let oldest_listed_round = self.chain.state.summary.counters.get_oldest_listed_round(max_staleness);
+        let oldest_listed_round = self.chain.state.summary.get_oldest_listed_round(max_staleness);
         if window.start < oldest_listed_round {
             return Some(Verdict::Archived { end: window.end.min(oldest_listed_round) });
         }

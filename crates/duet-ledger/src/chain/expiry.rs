@@ -33,6 +33,9 @@ impl Chain {
         if summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change {
             return UploadStatus::Undecided;
         }
-        UploadStatus::Closed { end: window.end.min(summary.counters.get_oldest_listed_round(max_staleness)) }
+        // The search must reach a void round, whose record shows that an operator may have seen the upload in a sum.
+        let void_round = (window.start.0..window.end.0).map(Round).rfind(|round| self.is_round_void(*round));
+        let end = void_round.map_or(Round(0), |round| Round(round.0 + 1));
+        UploadStatus::Closed { end: window.end.min(summary.get_oldest_listed_round(max_staleness)).max(end) }
     }
 }

@@ -1,9 +1,11 @@
 //! The state that the co-signed blocks produce. It is the same on both operators.
 
+mod abandonment;
 mod changes;
 mod checkpoint;
 mod execution;
 mod expiry;
+mod losses;
 mod retention;
 mod round_size;
 mod summary;
@@ -28,7 +30,7 @@ pub(crate) use summary::Counters;
 use crate::{AckedBlocks, Batch, Block, Manifest, Policy, Rules, SegmentId};
 
 /// Each unpublished round costs every worker an accumulator of the size of the table.
-const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
+pub const MAX_UNPUBLISHED_ROUNDS: u64 = 2;
 /// A segment may be submitted during its own epoch and the next two.
 pub const OPEN_EPOCH_COUNT: u64 = 3;
 
@@ -147,7 +149,7 @@ impl Chain {
 
     /// Returns how many more uploads fit before a version must be published, if rounds are sealed at `round_size`.
     pub fn get_remaining_capacity(&self, round_size: u32) -> u64 {
-        let round_count = MAX_UNPUBLISHED_ROUNDS - self.index.sealed_rounds.len() as u64;
+        let round_count = MAX_UNPUBLISHED_ROUNDS.saturating_sub(self.index.sealed_rounds.len() as u64);
         let capacity = round_count * u64::from(self.clamp_round_size(round_size));
         // A round that already exceeds a lowered `round_size` is sealed by its next upload.
         capacity.saturating_sub(self.get_open_upload_count().into()).max(round_count)
@@ -206,6 +208,7 @@ impl Chain {
             serving_hash: manifest.compute_serving_hash(),
             changes: self.derive_next_changes(manifest),
             gram_hash: manifest.compute_gram_hash(),
+            losses: self.derive_next_losses(),
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);
@@ -219,7 +222,7 @@ impl Chain {
 
     /// Applies `block`, which was executed on this very state and which both operators signed in `head`.
     pub(crate) fn apply(&mut self, block: &Block, head: CosignedHeader) {
-        assert_eq!((&block.header, block.header.height), (&head.header, self.get_height() + 1));
+        assert_eq!((&block.header, block.header.height), (&head.header, self.get_next_height()));
         let delta = &block.delta;
         if let Some((record, manifest)) = &delta.publication {
             self.publish_version(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
@@ -239,6 +242,9 @@ impl Chain {
         self.index.submitted_segments.retain(|epoch, _| delta.summary.counters.epoch_hashes.contains_key(epoch));
         for (round, batch) in &delta.batches {
             self.state.batches.entry(*round).or_default().push(batch.clone());
+        }
+        if let Some(abandonment) = &delta.abandonment {
+            return self.apply_abandonment(abandonment);
         }
         if first_open_round != self.get_open_round() {
             self.index.open_devices.clear();

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Digest, Domain, Parameters, Round, Version, hash_value};
+use duet_protocol::{Digest, Domain, MutableParameters, Parameters, Round, Version, hash_value};
 
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::changes::ChangeState;
+use super::losses::LossState;
 use super::retention::RetentionState;
 use super::round_size::{
     RELEASE_EPOCH_COUNT, RoundSizes, compute_max_recent_size, compute_min_round_size, compute_released_round_size,
 };
-use crate::{AckedBlocks, Batch, CosignedChange, EPOCHS_PER_HOUR, Rules, ScheduledChange};
+use crate::{AckedBlocks, Batch, EPOCHS_PER_HOUR, Rules};
 
 /// It commits to the rest of the state, which is too large to hash for each block.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +69,9 @@ pub(super) struct ExtensionV4 {
     pub(super) unchecked_end: Round,
     /// An upgraded chain has none before its block with an [`InheritedRetention`](crate::InheritedRetention).
     pub(super) retention: Option<RetentionState>,
+    /// The latest parameters that were agreed while the scheduled change awaited its round. That round applies them.
+    pub(super) later_parameters: Option<MutableParameters>,
+    pub(super) losses: LossState,
 }
 
 /// The first version that was published in one hour of the ledger's time.
@@ -135,8 +139,7 @@ impl Summary {
         let mut min_round_size = compute_min_round_size(&parameters, self.extension.round_sizes.get_recent_size());
         // The round before a change must not raise the minimum above the change's maximum.
         if self.rules >= Rules::V3
-            && let Some(ScheduledChange { approval, round: None }) = &self.extension.changes.scheduled
-            && let CosignedChange::SetParameters(changed) = approval.change
+            && let Some(changed) = self.get_waiting_parameters()
         {
             round_size = round_size.min(compute_max_recent_size(&first_parameters.apply_changes(Some(changed))));
             if self.has_open_round_waited() {
@@ -145,6 +148,12 @@ impl Summary {
         }
         // A maximum that was lowered under earlier rules can be below the minimum.
         round_size.max(min_round_size).min(parameters.max_round_size)
+    }
+
+    /// Returns the oldest round whose list the chain holds.
+    pub(super) fn get_oldest_listed_round(&self, max_staleness: u32) -> Round {
+        let round = Round(self.counters.get_oldest_unpublished_round().0.saturating_sub(max_staleness.into()));
+        round.max(self.extension_v4.losses.first_listed_round)
     }
 
     fn has_open_round_waited(&self) -> bool {
@@ -166,11 +175,6 @@ impl Counters {
 
     pub(super) fn open_next_round(&mut self) {
         (self.open_round, self.open_upload_count) = (Round(self.open_round.0 + 1), 0);
-    }
-
-    /// Returns the oldest round whose list the chain holds.
-    pub(super) fn get_oldest_listed_round(&self, max_staleness: u32) -> Round {
-        Round(self.get_oldest_unpublished_round().0.saturating_sub(max_staleness.into()))
     }
 
     pub(super) fn get_oldest_unpublished_round(&self) -> Round {

@@ -10,6 +10,7 @@ use duet_ledger::{
 use duet_protocol::{MutableParameters, Party, Round, Signed, UpdateOrigin, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_manifest, create_upload};
+use crate::retention::{commit_options, list_models};
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
 
 pub fn create_restore() -> CosignedChange {
@@ -37,7 +38,7 @@ fn commit_agreement(pair: &mut LedgerPair, agreement: Box<Agreement>) -> bool {
     pair.helper.get_chain().get_change_count() > change_count
 }
 
-fn commit_change(pair: &mut LedgerPair, change: CosignedChange) -> bool {
+pub fn commit_change(pair: &mut LedgerPair, change: CosignedChange) -> bool {
     commit_agreement(pair, sign_agreement(pair, change, Party::Helper))
 }
 
@@ -233,6 +234,44 @@ fn both_operators_can_move_an_acked_upload_out_of_a_round_below_its_minimum() {
     pair.commit_block(body);
     let sealed = pair.helper.get_chain().get_sealed_round(Round(0)).expect("the acked upload waits without limit");
     assert_eq!((sealed.summary.upload_count, pair.get_chain().get_parameters().min_round_size), (1, 1));
+}
+
+#[test]
+fn both_operators_can_release_a_round_below_its_minimum_after_approving_a_restore() {
+    let mut pair = LedgerPair::with_initial_version(2);
+    assert_eq!(pair.submit_uploads(&[create_upload(0, 0)]), [Verdict::Included(Round(0))]);
+    for change in [create_restore(), create_size_change(&pair, 1, 1)] {
+        assert!(commit_change(&mut pair, change));
+    }
+    assert!(!request_seal(&mut pair), "the round has not waited for a day");
+    skip_epochs(&mut pair, EPOCHS_PER_DAY);
+    let (mut proposer, is_paused) = (Proposer::<()>::new(pair.policy.clone(), Duration::ZERO), true);
+    let body = proposer.poll_block(Duration::ZERO, pair.get_chain(), None, is_paused).unwrap().body;
+    pair.commit_block(body);
+    assert_eq!(pair.helper.get_chain().get_sealed_round(Round(0)).unwrap().summary.upload_count, 1);
+    let late_change = create_size_change(&pair, 1, 2);
+    assert!(!commit_change(&mut pair, late_change), "the round of the restore is sealed");
+    (0..2).for_each(|_| pair.publish_version());
+    let changes = &pair.get_chain().get_latest_version().unwrap().record.changes;
+    assert_eq!((changes.change_count, changes.restore.is_some()), (1, true));
+    assert_eq!(changes.parameters.unwrap().max_round_size, 1);
+}
+
+#[test]
+fn both_operators_can_lower_the_retention_twice_while_a_round_is_below_its_minimum() {
+    let mut pair = LedgerPair::new(Keys::with_retention(RetentionPolicy::from_counts(100, 100)), Policy::new(2));
+    pair.publish_version();
+    pair.complete_rounds(10);
+    // As on full disks, no further upload enters the open round.
+    assert_eq!(pair.submit_uploads(&[create_upload(0, 10)]), [Verdict::Included(Round(10))]);
+    commit_options(&mut pair, RetentionPolicy::from_counts(5, 100).into(), Party::Helper);
+    assert_eq!(list_models(pair.get_chain()), [6, 7, 8, 9, 10]);
+    commit_options(&mut pair, RetentionPolicy::from_counts(2, 100).into(), Party::Helper);
+    assert_eq!(list_models(pair.get_chain()), [9, 10]);
+    pair.complete_rounds(1);
+    pair.publish_version();
+    let parameters = pair.get_chain().get_latest_version().unwrap().record.changes.parameters;
+    assert_eq!(parameters.unwrap().options.retained_models, Some(2));
 }
 
 #[test]

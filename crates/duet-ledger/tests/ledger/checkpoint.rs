@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
-    Batch, BlockBody, Checkpoint, Command, LedgerError, Manifest, RetentionState, Rules, ScheduledChange,
+    Batch, BlockBody, Checkpoint, Command, FileSet, LedgerError, Manifest, RetentionState, Rules, ScheduledChange,
 };
 use duet_protocol::{
-    CosignedHeader, Digest, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, decode,
-    encode,
+    CosignedHeader, Digest, Loss, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version,
+    decode, encode,
 };
 use rayon::prelude::*;
 
@@ -17,7 +17,8 @@ use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
-pub type ExtensionV4 = (u64, Round, Option<RetentionState>);
+pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState);
+type LossState = (BTreeMap<Version, Vec<Loss>>, FileSet, Version, BTreeMap<u32, (u64, Digest)>, [u64; 3]);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.

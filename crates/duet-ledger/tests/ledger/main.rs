@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod abandonment;
 mod acked_blocks;
 mod chain;
 mod changes;
@@ -8,7 +9,6 @@ mod cosigning;
 mod decoding;
 mod fixture;
 mod fuzzer;
-mod known_issues;
 mod model_check;
 mod noise;
 mod proposer;

@@ -88,6 +88,7 @@ impl Fixture {
             changes: Default::default(),
             serving_hash: None,
             gram_hash: None,
+            losses: Vec::new(),
         };
         SignedVersion { header: self.sign_header(Digest::default(), record.compute_hash()), record }
     }

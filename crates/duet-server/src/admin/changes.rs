@@ -15,8 +15,8 @@ use crate::api::{GetOperatorUpdates, SetApproval};
 /// New values for some rows, encoded for the workers.
 #[derive(Clone)]
 pub struct Restore {
-    change: CosignedChange,
-    parts: Vec<Vec<u8>>,
+    pub(super) change: CosignedChange,
+    pub(super) parts: Vec<Vec<u8>>,
 }
 
 impl Restore {
@@ -117,7 +117,7 @@ impl Admin {
         stream::iter(downloads).buffered(TRANSFER_CONCURRENCY).try_collect().await
     }
 
-    async fn download_part(&self, id: BlobId, shard_index: u32) -> Result<UpdatePart> {
+    pub(super) async fn download_part(&self, id: BlobId, shard_index: u32) -> Result<UpdatePart> {
         let shard_rows = self.deployment.get_parameters().get_shard_rows(shard_index);
         UpdatePart::decode(&self.download_blob(id).await?, shard_rows).with_context(|| format!("{id:?} is invalid"))
     }

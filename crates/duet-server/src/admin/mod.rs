@@ -1,5 +1,6 @@
 //! The calls of an operator's administrator.
 
+mod abandonment;
 mod changes;
 mod distribution;
 
@@ -19,8 +20,8 @@ use serde::Serialize;
 pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{
-    Configure, ConfirmLedger, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion, LedgerStatus,
-    ListModels, LocateBlob, ReadBlob, RemoveWorker, ResolveBlock, SealRound,
+    Configure, ConfirmLedger, FindLostData, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion,
+    LedgerStatus, ListModels, LocateBlob, ReadBlob, RemoveWorker, ResolveBlock, SealRound,
 };
 
 /// For queries that are polled.
@@ -40,6 +41,8 @@ pub struct ClusterStatus {
     /// The validity periods and the RPC versions that have made one of the caller's own handshakes fail.
     #[serde(rename = "certificate_problems")]
     pub handshake_problems: Vec<String>,
+    /// What the running nodes of both operators lack, in words.
+    pub lost_data: Option<String>,
 }
 
 /// The state of one coordinator.
@@ -93,9 +96,13 @@ impl Admin {
             CoordinatorStatus { address: address.clone(), replica: result.ok(), error }
         };
         let addresses = &self.deployment.get_profile(self.party).coordinators;
-        let (coordinators, ledger) =
-            tokio::join!(futures::future::join_all(addresses.iter().map(get_coordinator)), self.get_ledger_status());
+        let (coordinators, ledger, lost_data) = tokio::join!(
+            futures::future::join_all(addresses.iter().map(get_coordinator)),
+            self.get_ledger_status(),
+            self.primary.call(FindLostData { skips_new_primary: true }, QUERY_TIMEOUT)
+        );
         Ok(ClusterStatus {
+            lost_data: lost_data.ok().flatten().map(|data| data.to_string()),
             coordinators,
             ledger: ledger.ok(),
             handshake_problems: self.client.list_handshake_problems(),

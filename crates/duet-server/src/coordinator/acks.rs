@@ -36,7 +36,7 @@ pub(super) struct AckRecords {
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "the ledger {} block {height}, but a worker has acked uploads in block {acked_height} or seen them published there; \
-     it needs a ledger with that block from a coordinator of either operator",
+     it needs a ledger with that block from a coordinator of either operator, or else `duet abandon`",
     if .height < .acked_height { "ends at" } else { "has continued an old copy up to" }
 )]
 pub(super) struct MissingAcks {
@@ -116,6 +116,11 @@ impl PrimaryState {
         self.ack_records.lock().known_blocks.iter().any(|known| known == block)
     }
 
+    pub(super) fn find_missing_block(&self) -> Option<AckedBlock> {
+        let records = self.ack_records.lock();
+        self.coordinator.read_chain(|chain| records.find_missing_block(chain))
+    }
+
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {
         let records = self.ack_records.lock();
         self.coordinator.read_chain(|chain| {
@@ -132,7 +137,7 @@ impl PrimaryState {
             let is_final =
                 |block: &AckedBlock| self.coordinator.party == Party::Leader || block.height < chain.get_height();
             let blocks = own_blocks.iter().filter(is_final).chain(records.known_blocks.iter());
-            blocks.filter(|block| own_blocks.covers(*block) && !checkpoint.get_acked_blocks().covers(*block)).max()
+            blocks.filter(|block| own_blocks.covers(*block) && !checkpoint.covers_block(*block)).max()
         });
         let Some(AckedBlock { height, .. }) = lost_block else { return Ok(()) };
         bail!("the other operator's ledger has continued an old copy, and lacks the acked block {height}")
@@ -145,7 +150,11 @@ impl PrimaryState {
         }
         loop {
             while let Some(missing) = self.find_missing_acks() {
-                if let Err(error) = self.adopt_acked_blocks(missing).await {
+                let result = match self.advance_block_abandonment().await {
+                    Some(result) => result,
+                    None => self.adopt_acked_blocks(missing).await,
+                };
+                if let Err(error) = result {
                     tracing::error!(error = format!("{error:#}"), "{missing}");
                     sleep(CATCH_UP_RETRY_DELAY).await;
                 }

@@ -76,7 +76,10 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_set_approval(self: Arc<Self>, SetApproval { approval }: SetApproval) -> Result<()> {
-        self.wait_until_synchronized().await?;
+        // An old ledger takes only the approval that abandons what it lacks, and its withdrawal.
+        if self.find_missing_acks().is_none() || approval.as_ref().is_some_and(|approval| !approval.abandons_blocks()) {
+            self.wait_until_synchronized().await?;
+        }
         while !self.is_approval_known() {
             sleep(TIMING.retry_delay).await;
         }
@@ -90,6 +93,7 @@ impl PrimaryState {
         tracing::info!(change = %approval.change, hash = %approval.compute_hash(), "an administrator approves a change");
         self.wait_for_registrations().await;
         self.check_worker_memory(&approval.change)?;
+        self.check_losses(&approval).await?;
         {
             let mut cosigner = self.cosigner.lock();
             self.coordinator.read_chain(|chain| cosigner.approve_change(chain, approval.clone()))?;

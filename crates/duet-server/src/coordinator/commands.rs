@@ -30,15 +30,20 @@ impl PrimaryState {
 
     /// Helper: fails if this operator's approval or its pause forbids `body`.
     pub(super) fn check_consent(&self, body: &BlockBody) -> Result<(), Objection> {
-        // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again.
-        if !self.has_releases() {
+        // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again. An
+        // abandonment would only make that release count as part of the ledger.
+        if !self.has_releases() && body.get_abandonment().is_none() {
             return Ok(());
         }
         self.check_settings(body)
     }
 
-    /// Fails if this operator's pause forbids `body`, or if `body` has a change that it does not approve.
+    /// Fails if this operator's pause forbids `body`, if `body` has a change that it does not approve, or if it can read
+    /// what `body` abandons.
     pub(super) fn check_settings(&self, body: &BlockBody) -> Result<(), Objection> {
+        if body.get_abandonment().is_some_and(|abandonment| self.find_contradiction(abandonment).is_some()) {
+            return Err(Objection::Unapproved);
+        }
         let cosigner = self.cosigner.lock();
         self.coordinator.read_ledger(|ledger| {
             cosigner.check_agreement(ledger.get_chain(), body)?;

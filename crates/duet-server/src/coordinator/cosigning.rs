@@ -89,7 +89,7 @@ impl PrimaryState {
                 proposer.set_epoch_deferred(cosigner.get_peer_status(now).is_none_or(|status| status.is_term_new));
                 proposer.set_agreement(cosigner.find_agreement(now, ledger));
                 (
-                    chain.get_height() + 1,
+                    chain.get_next_height(),
                     proposer.poll_block(now, chain, cosigner.find_publication(now, chain), is_paused),
                 )
             })
@@ -143,7 +143,12 @@ impl PrimaryState {
             && self.coordinator.peer.call(GetHeight {}, TIMING.query_timeout).await? >= proposal.header.value.height)
     }
 
-    async fn cosign_block(&self, proposal: &Proposal, block: &Block, responders: &mut BlockResponders) -> Result<()> {
+    pub(super) async fn cosign_block(
+        &self,
+        proposal: &Proposal,
+        block: &Block,
+        responders: &mut BlockResponders,
+    ) -> Result<()> {
         let coordinator = &self.coordinator;
         match self.request_signature(proposal).await? {
             CosignReply::Signed(signature) => {
@@ -211,7 +216,8 @@ impl PrimaryState {
         if self.may_have_released(&original).await? {
             self.wait_for_worker_records().await?;
         }
-        self.sign_proposal(if self.has_releases() { &replacement } else { &original }).await
+        let may_void = self.has_releases() || original.body.get_abandonment().is_some();
+        self.sign_proposal(if may_void { &replacement } else { &original }).await
     }
 
     async fn sign_proposal(&self, proposal: &Proposal) -> Result<CosignReply> {
@@ -262,7 +268,7 @@ impl PrimaryState {
 
 /// The responders of the block that this primary proposed at `height`.
 #[derive(Default)]
-struct BlockResponders {
+pub(super) struct BlockResponders {
     height: u64,
     responders: Vec<Responder>,
 }

@@ -42,18 +42,21 @@ impl PrimaryState {
         }
     }
 
+    pub(super) fn get_min_height(&self) -> u64 {
+        self.coordinator.read_ledger(|ledger| ledger.get_settings().min_height).max(self.coordinator.origin.min_height)
+    }
+
     /// Fails if `command` adopts or continues a chain that ends before the minimum height.
     pub(super) fn check_min_height(&self, command: &Command) -> Result<()> {
-        let (own_height, min_height) = self.coordinator.read_ledger(|ledger| {
-            (ledger.get_chain().get_height(), ledger.get_settings().min_height.max(self.coordinator.origin.min_height))
-        });
+        let (own_height, min_height) =
+            (self.coordinator.read_chain(|chain| chain.get_next_height() - 1), self.get_min_height());
         let height = match command {
             Command::Adopt(checkpoint) => checkpoint.get_height(),
             Command::Append(_) | Command::Commit(_) => own_height,
             _ => return Ok(()),
         };
         ensure!(
-            height >= min_height,
+            height >= min_height || self.approves_lost_blocks(),
             "the other operator's ledger ends at block {height}, but the audit checkpoint of `duet recover` has block {min_height}"
         );
         Ok(())

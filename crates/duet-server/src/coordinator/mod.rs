@@ -1,5 +1,6 @@
 //! A coordinator: one replica of the ledger, which also drives the rounds while it is the primary.
 
+mod abandonment;
 mod acks;
 mod approvals;
 mod backfill;
@@ -206,6 +207,9 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
             .merge(self.route_ungated(PrimaryState::handle_set_approval))
+            .merge(self.route_ungated(PrimaryState::handle_find_lost_data))
+            .merge(self.route_ungated(PrimaryState::handle_get_loss_report))
+            .merge(self.route_ungated(PrimaryState::handle_is_file_abandoned))
             .merge(self.route_ungated(PrimaryState::handle_remove_worker))
             .merge(self.route_ungated(PrimaryState::handle_resolve_block))
             .merge(self.route_ungated(PrimaryState::handle_confirm_ledger))

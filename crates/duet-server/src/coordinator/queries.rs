@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use duet_control::{PeerStatus, PhoneFault, TIMING};
 use duet_ledger::{Change, RetainedModel, SignedModel};
-use duet_protocol::{OperatorUpdate, Party, Payload, SignedVersion, Version, encode_list};
+use duet_protocol::{FileGroup, OperatorUpdate, Party, Payload, SignedVersion, Version, encode_list};
 use duet_transport::Side;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -40,7 +40,9 @@ impl PrimaryState {
         // An old model keeps its record, but not its list.
         let find_listed = || {
             self.coordinator.read_chain(|chain| {
-                chain.get_listed_versions().contains(&version).then(|| chain.get_version(version).cloned())
+                let is_abandoned = chain.is_file_abandoned((FileGroup::Records, version.0));
+                (chain.get_listed_versions().contains(&version) && !is_abandoned)
+                    .then(|| chain.get_version(version).cloned())
             })
         };
         if find_listed().flatten().is_none() {
@@ -109,7 +111,7 @@ impl PrimaryState {
     }
 
     /// Returns the verified models that the workers have recorded and that an old copy of the ledger lacks.
-    async fn collect_later_models(&self) -> BTreeMap<Version, SignedModel> {
+    pub(super) async fn collect_later_models(&self) -> BTreeMap<Version, SignedModel> {
         let mut models = BTreeMap::new();
         if self.is_synchronized() || self.wait_until_synchronized().await.is_ok() {
             return models;

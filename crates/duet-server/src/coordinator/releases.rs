@@ -28,8 +28,9 @@ impl PrimaryState {
 
     /// Helper: returns whether `proposal` is the next block, seals a round, and may have been in a ledger that is lost.
     pub(super) async fn may_have_released(&self, proposal: &Proposal) -> Result<bool> {
-        let (height, open_round) = self.coordinator.read_chain(|chain| (chain.get_height(), chain.get_open_round()));
-        if proposal.header.value.height != height + 1 || self.cosigner.lock().is_synchronized() {
+        let (height, open_round) =
+            self.coordinator.read_chain(|chain| (chain.get_next_height(), chain.get_open_round()));
+        if proposal.header.value.height != height || self.cosigner.lock().is_synchronized() {
             return Ok(false);
         }
         let ledger = self.apply_to_copy(vec![Command::Append(Box::new(proposal.clone()))]).await?;
@@ -51,6 +52,9 @@ impl PrimaryState {
 
     /// Fails unless a copy of the ledger holds every reported release after `commands`.
     pub(super) async fn check_releases(&self, commands: Vec<Command>) -> Result<()> {
+        if self.approves_lost_blocks() {
+            return Ok(());
+        }
         let ledger = self.apply_to_copy(commands).await?;
         let scheduler = self.scheduler.lock();
         let omitted = scheduler.get_releases().iter().find(|release| !release.is_in_chain(ledger.get_chain()));

@@ -27,6 +27,8 @@ impl PrimaryState {
             scheduler.count_workers() >= self.coordinator.policy.copy_count || self.has_worker_records(&scheduler)
         };
         wait_for_workers(|| body.seal.is_none() || has_copy_count_records()).await?;
+        wait_for_workers(|| body.get_abandonment().is_none() || self.has_worker_records(&self.scheduler.lock()))
+            .await?;
         let needs_report = body.seal.is_some() && self.coordinator.party == Party::Leader;
         ensure!(!needs_report || self.cosigner.lock().has_pause_report(), "a seal awaits the helper's status");
         Ok(())

@@ -339,9 +339,10 @@ async fn get_list(State(api): ApiState, Path(round): Path<String>, head: Parts) 
     let _permit = api.admission.admit_public_read().await?;
     let round = Round(parse_number(&round)?);
     let hash = find_version(&api, round.get_output_version()).await?.record.list.hash;
-    let list = api.storage.load_blob(BlobId::List { round, hash }, &[]).await;
-    let list = list.map_err(|error| Failure::from_outage("no copy of the list is reachable", error))?;
-    api.admission.admit_response(head.extensions.get(), list.0)
+    match api.storage.load_blob(BlobId::List { round, hash }, &[]).await {
+        Ok(list) => api.admission.admit_response(head.extensions.get(), list.0),
+        Err(error) => Err(api.ingest.explain_unreadable_list(round, error).await),
+    }
 }
 
 /// A status can arrive before the record of its version.

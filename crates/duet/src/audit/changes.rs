@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use duet_config::{PARTIES, get_party_name};
-use duet_protocol::{Digest, MutableParameters, Party, Round, UpdatePart, Version, VersionRecord, hash_bytes};
+use duet_protocol::{Digest, Loss, MutableParameters, Party, Round, UpdatePart, Version, VersionRecord, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+use super::losses::Losses;
 use super::{Auditor, DOWNLOAD_CONCURRENCY, PublicRecords};
 
 /// The operators' own changes in the checked versions.
@@ -21,6 +22,8 @@ pub struct ChangeReport {
     pub operator_update_row_count: u64,
     /// The version from which each change of the parameters applied, and its values, latest first.
     pub parameter_changes: Vec<(Version, MutableParameters)>,
+    /// What both operators have abandoned.
+    pub losses: Losses,
 }
 
 impl<Records: PublicRecords> Auditor<'_, Records> {
@@ -37,14 +40,16 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         report.restore_versions.extend(changes.restore.map(|_| version));
         let new_parameters = changes.parameters.filter(|_| changes.parameters != previous.changes.parameters);
         report.parameter_changes.extend(new_parameters.map(|parameters| (version, parameters)));
-        if changes.list_update_hashes().next().is_none() {
+        if changes.list_update_hashes().next().is_none() || report.losses.has_publication(version) {
             return Ok(());
         }
         let mut row_counts = Vec::new();
         for party in PARTIES {
             let describe = || format!("the {}'s operator updates of version {version}", get_party_name(party));
-            let row_count =
-                self.check_updates(party, Round(previous.version.0), record).await.with_context(describe)?;
+            let row_count = self
+                .check_updates(party, Round(previous.version.0), record, &report.losses)
+                .await
+                .with_context(describe)?;
             let is_explained = row_count.is_some() || self.may_be_deleted(version, last_version).await?;
             ensure!(is_explained, "{} are missing", describe());
             row_counts.extend(self.records.has_credential(party).then(|| row_count.unwrap_or(0)));
@@ -54,13 +59,21 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
     }
 
     /// Returns the number of rows read from the operator updates of `round`, or `None` if `party` does not serve them all.
-    async fn check_updates(&self, party: Party, round: Round, record: &VersionRecord) -> Result<Option<u64>> {
+    async fn check_updates(
+        &self,
+        party: Party,
+        round: Round,
+        record: &VersionRecord,
+        losses: &Losses,
+    ) -> Result<Option<u64>> {
         let Some(updates) = self.records.download_operator_updates(party, round).await? else { return Ok(None) };
         ensure!(record.changes.lists_updates(&updates), "they are not the ones that both operators signed");
         if !self.records.has_credential(party) {
             return Ok(Some(0));
         }
-        let parts = stream::iter(updates.into_iter().flat_map(|update| update.parts));
+        let parts = stream::iter(updates.into_iter().flat_map(|update| {
+            update.parts.into_iter().filter(move |(index, _)| !losses.has_update_part(update.origin, *index))
+        }));
         let checks = parts.map(|(index, hash)| self.check_part(party, round, index, hash));
         let row_counts: Vec<_> = checks.buffer_unordered(DOWNLOAD_CONCURRENCY).try_collect().await?;
         Ok(row_counts.into_iter().sum())
@@ -80,11 +93,13 @@ fn check_transition(previous: &VersionRecord, record: &VersionRecord) -> Result<
         after.reversal == before.next_reversal,
         "it does not apply exactly the reversal that its predecessor names"
     );
+    ensure!(is_empty || !record.losses.iter().any(Loss::voids_round), "its round is void, but has uploads");
     let has_change = after.restore.is_some() || after.parameters != before.parameters;
     match after.change_count.checked_sub(before.change_count) {
         Some(0) => {
             ensure!(!has_change, "it restores rows or changes parameters without a co-signed change");
-            ensure!(!is_empty || after.reversal.is_some(), "its round has neither uploads nor a change");
+            let has_cause = after.reversal.is_some() || !record.losses.is_empty();
+            ensure!(!is_empty || has_cause, "its round has neither uploads nor a change");
         }
         Some(1) => ensure!(is_empty, "its co-signed change shares a round with uploads"),
         _ => anyhow::bail!("it has change_count={}, after {}", after.change_count, before.change_count),

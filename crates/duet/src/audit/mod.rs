@@ -1,6 +1,7 @@
 //! Checks the published history from public data, and the rows of operator updates with an operator's credential.
 
 mod changes;
+mod losses;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +13,8 @@ use duet_client::{Connection, ErrorCode};
 use duet_config::{PARTIES, get_party_name};
 use duet_io::{Backoff, retry};
 use duet_protocol::{
-    Ack, Deployment, Digest, ListSummary, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version, VersionRecord,
+    Ack, Deployment, Digest, ListSummary, Loss, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version,
+    VersionRecord,
 };
 use duet_server::Admin;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -123,24 +125,46 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let rows_read_from =
             PARTIES.into_iter().filter(|&party| self.records.has_credential(party)).map(get_party_name).collect();
         let mut changes = ChangeReport { rows_read_from, ..ChangeReport::default() };
-        let mut publications = stream::iter((start.0..=last.0).rev())
-            .map(|version| self.check_publication(Version(version), last))
+        let mut publications = stream::iter((start.0..=last.0).rev().map(Version))
+            .map(async |version| anyhow::Ok((version, self.check_publication(version).await?)))
             .buffered(DOWNLOAD_CONCURRENCY);
-        while let Some(Some((signed, list))) = publications.try_next().await? {
-            let version = signed.record.version;
-            if version == last { check_same(&signed.record, &head.record) } else { check_link(&signed, &oldest) }?;
+        let mut reached_version = last;
+        while let Some((version, publication)) = publications.try_next().await? {
+            let (signed, list) = match publication {
+                Ok(publication) => publication,
+                Err(_) if changes.losses.has_record(version) => {
+                    reached_version = version;
+                    continue;
+                }
+                Err(party) => match self.check_unlisted_version(version, &changes).await? {
+                    Some(signed) => (signed, Vec::new()),
+                    None => {
+                        self.check_deletion(party, version, last).await?;
+                        break;
+                    }
+                },
+            };
+            // Only the signatures connect the two sides of abandoned records.
+            let has_successor = version.0 + 1 == oldest.record.version.0;
+            if version == last {
+                check_same(&signed.record, &head.record)?;
+            } else if has_successor {
+                check_link(&signed, &oldest)?;
+            }
             if let Some(record) = checkpoint.filter(|record| record.version == version) {
                 check_same(&signed.record, record)?;
             }
-            if (first..last).contains(&version) {
+            if (first..last).contains(&version) && has_successor {
                 self.check_changes([&signed.record, &oldest.record], last, &mut changes).await?;
             }
             upload_count += if version >= first { list.len() as u64 } else { 0 };
             window.add_list(version, list, self.get_max_staleness())?;
-            oldest = signed;
+            changes.losses.add_record(&signed.record);
+            (oldest, reached_version) = (signed, version);
         }
+        changes.losses.0.retain(|(version, _)| *version > first);
         ensure!(
-            checkpoint.is_none() || oldest.record.version == start,
+            checkpoint.is_none() || reached_version == start,
             "version {start} is no longer retained, and is needed to continue from the checkpoint at version {first}"
         );
         Ok(Report { first_version: oldest.record.version.max(first), upload_count, changes, head })
@@ -151,12 +175,19 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let first_upload = *ack.proof.uploads.first().context("the ack names no upload")?;
         let round = ack.verify(self.deployment, first_upload).context("the ack is invalid")?;
         ensure!(round.get_input_version() < last_version, "the ack is valid, but round {round} is not published yet");
-        let publication = self.check_publication(round.get_output_version(), last_version).await?;
-        let (_, list) = publication.with_context(|| format!("the ack is valid, but round {round} is not retained"))?;
-        match ack.proof.uploads.iter().find(|upload_id| !list.contains(upload_id)) {
-            Some(upload_id) => bail!("upload {upload_id} was acked for round {round}, but is not in its list"),
-            None => Ok(round),
-        }
+        let (signed, list) = match self.check_publication(round.get_output_version()).await? {
+            Ok(publication) => publication,
+            Err(party) => {
+                self.check_deletion(party, round.get_output_version(), last_version).await?;
+                bail!("the ack is valid, but round {round} is not retained")
+            }
+        };
+        let Some(upload_id) = ack.proof.uploads.iter().find(|upload_id| !list.contains(upload_id)) else {
+            return Ok(round);
+        };
+        let losses = signed.record.losses.iter().filter(|loss| matches!(loss, Loss::Round(_) | Loss::Uploads(_)));
+        let causes = String::from_iter(losses.map(|loss| format!("; both operators have abandoned {loss}")));
+        bail!("upload {upload_id} was acked for round {round}, but is not in its list{causes}")
     }
 
     /// Returns the older of the two heads. One operator learns of a publication shortly before the other.
@@ -171,21 +202,37 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         Ok([leader, helper])
     }
 
-    /// Returns the record and the list that both operators serve, or `None` if one has deleted them by now.
-    async fn check_publication(&self, version: Version, last_version: Version) -> Result<Option<Publication>> {
+    /// Fails unless `party`, which lacks the record or the list of `version`, may have deleted it by now.
+    async fn check_deletion(&self, party: Party, version: Version, last_version: Version) -> Result<()> {
+        let is_old = self.may_be_deleted(version, last_version).await?;
+        ensure!(is_old, "the {} lacks the record or the list of version {version}", get_party_name(party));
+        Ok(())
+    }
+
+    /// Returns the record of `version` that both operators serve, if a later record in `changes` abandons its list.
+    async fn check_unlisted_version(&self, version: Version, changes: &ChangeReport) -> Result<Option<SignedVersion>> {
+        if !changes.losses.has_list(version) {
+            return Ok(None);
+        }
+        let [leader, helper] = PARTIES.map(|party| self.download_version(party, Some(version)));
+        let Some((leader, helper)) = leader.await?.zip(helper.await?) else { return Ok(None) };
+        ensure!(leader.record.version == version, "got version {}, expected {version}", leader.record.version);
+        check_same(&leader.record, &helper.record)?;
+        self.check_record(&leader.record).await.with_context(|| format!("version {version} is invalid"))?;
+        Ok(Some(leader))
+    }
+
+    /// Returns the record and the list that both operators serve, or else an operator that lacks one of them.
+    async fn check_publication(&self, version: Version) -> Result<Result<Publication, Party>> {
         let mut publications = Vec::new();
         for party in PARTIES {
-            let Some(publication) = self.download_publication(party, version).await? else {
-                let is_old = self.may_be_deleted(version, last_version).await?;
-                ensure!(is_old, "the {} lacks the record or the list of version {version}", get_party_name(party));
-                return Ok(None);
-            };
+            let Some(publication) = self.download_publication(party, version).await? else { return Ok(Err(party)) };
             publications.push(publication);
         }
         // Each list matches its record, so equal records imply equal lists.
         check_same(&publications[0].0.record, &publications[1].0.record)?;
-        self.check_record(&publications[0].0.record).with_context(|| format!("version {version} is invalid"))?;
-        Ok(publications.pop())
+        self.check_record(&publications[0].0.record).await.with_context(|| format!("version {version} is invalid"))?;
+        Ok(Ok(publications.swap_remove(1)))
     }
 
     async fn download_publication(&self, party: Party, version: Version) -> Result<Option<Publication>> {
@@ -201,7 +248,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         Ok(Some((signed, list)))
     }
 
-    fn check_record(&self, record: &VersionRecord) -> Result<()> {
+    async fn check_record(&self, record: &VersionRecord) -> Result<()> {
         let parameters = self.deployment.get_parameters().apply_changes(record.changes.parameters);
         parameters.validate()?;
         if record.version == Version(0) {
@@ -213,12 +260,26 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         }
         let (size, allowed_sizes) = (record.list.upload_count, parameters.min_round_size..=parameters.max_round_size);
         // A round without uploads reveals nothing, and `check_changes` requires it to have a change.
-        ensure!(size == 0 || allowed_sizes.contains(&size), "its round has {size} uploads, expected {allowed_sizes:?}");
+        ensure!(
+            size == 0
+                || allowed_sizes.contains(&size)
+                || size < parameters.min_round_size && self.is_released(record).await?,
+            "its round has {size} uploads, expected {allowed_sizes:?}"
+        );
         ensure!(
             record.noise_contributions.is_some() == (size > 0 && parameters.learning.noise.is_some()),
             "its noise contributions do not match the differential-privacy setting"
         );
         Ok(())
+    }
+
+    /// Returns whether the next version's change has lowered `min_round_size` to the size of the round of `record`.
+    async fn is_released(&self, record: &VersionRecord) -> Result<bool> {
+        let next = self.download_version(Party::Leader, Some(Version(record.version.0 + 1))).await?;
+        let next = next.map(|signed| signed.record).filter(|next| next.previous_hash == record.compute_hash());
+        Ok(next
+            .and_then(|next| next.changes.parameters)
+            .is_some_and(|next| next.min_round_size <= record.list.upload_count))
     }
 
     async fn download_version(&self, party: Party, version: Option<Version>) -> Result<Option<SignedVersion>> {

@@ -78,6 +78,7 @@ impl History {
             changes: Default::default(),
             serving_hash: None,
             gram_hash: None,
+            losses: Vec::new(),
         };
         let mut versions = vec![history.sign_version(record.clone(), 1)];
         for (round, list) in (0..).map(Round).zip(lists) {

@@ -105,8 +105,14 @@ pub(super) fn read_checkpoint(path: &Path) -> Result<SignedVersion> {
 }
 
 fn print_changes(changes: &ChangeReport) {
-    let ChangeReport { reversal_count, restore_versions, rows_read_from, operator_update_row_count, parameter_changes } =
-        changes;
+    let ChangeReport {
+        reversal_count,
+        restore_versions,
+        rows_read_from,
+        operator_update_row_count,
+        parameter_changes,
+        losses,
+    } = changes;
     if *reversal_count > 0 || !restore_versions.is_empty() {
         let restore_count = restore_versions.len();
         println!(
@@ -124,6 +130,7 @@ fn print_changes(changes: &ChangeReport) {
     for (version, parameters) in parameter_changes.iter().rev() {
         println!("parameters from version {version}: {parameters}");
     }
+    losses.0.iter().rev().for_each(|(version, loss)| println!("abandoned in version {version}: {loss}"));
 }
 
 fn print_output(Output { report, ack_round }: &Output) {

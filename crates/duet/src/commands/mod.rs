@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Arguments` type, whose documentation is the command's help, and a `run` function.
 
+mod abandon;
 mod audit;
 mod bench;
 mod bench_ledger;
@@ -74,9 +75,10 @@ pub enum Command {
     #[command(after_help = "Example:\n  duet confirm-ledger --config leader/duet.toml")]
     ConfirmLedger(ConfigArgument),
     Resolve(resolve::Arguments),
+    Abandon(abandon::Arguments),
     Model(model::Arguments),
     Parameters(parameters::Arguments),
-    /// Withdraw this operator's pending approval of a restore or of new parameters
+    /// Withdraw this operator's pending approval of a restore, of new parameters or of an abandonment
     #[command(after_help = "Example:\n  duet withdraw --config leader/duet.toml")]
     Withdraw(ConfigArgument),
     Audit(audit::Arguments),
@@ -114,6 +116,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments),
             Self::ConfirmLedger(config) => confirm_ledger::run(&config),
             Self::Resolve(arguments) => resolve::run(arguments),
+            Self::Abandon(arguments) => abandon::run(arguments),
             Self::Model(arguments) => model::run(arguments),
             Self::Parameters(arguments) => parameters::run(arguments),
             Self::Withdraw(config) => withdraw::run(&config),

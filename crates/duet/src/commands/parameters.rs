@@ -111,7 +111,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let LedgerStatus { changes: status, min_round_size, open_upload_count, .. } =
             admin.get_synchronized_status().await?;
         let current = status.parameters;
-        let parameters = arguments.values.apply_to(current);
+        let is_query = arguments.values == NewValues::default();
+        let parameters = arguments.values.apply_to(status.waiting_parameters.filter(|_| !is_query).unwrap_or(current));
         let operator = arguments.config.open()?;
         let open_parameters = operator.get_config().parameters.apply_changes(Some(current));
         let released_size = Some(compute_released_round_size(&open_parameters, parameters.min_round_size))
@@ -120,8 +121,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             && (1..min_round_size).contains(&open_upload_count);
         // Even values that are in force conflict with a pending or agreed change, which may replace them.
         let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
-        if parameters == current && !requests_release && (approval.is_ok() || arguments.values == NewValues::default())
-        {
+        let is_undisputed = approval.is_ok() && status.waiting_parameters.is_none();
+        if parameters == current && !requests_release && (is_undisputed || is_query) {
             let retention = status.retention.map(ParameterOptions::from).unwrap_or_default();
             println!("In force: {}.", MutableParameters { options: retention.merge(current.options), ..current });
             return Ok(());

@@ -28,6 +28,8 @@ pub fn list_change_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
             None => format!("it follows round {open_round}, which is sealed once it has {min_round_size} uploads"),
         };
         facts.push(("Agreed change", format!("{change}; {state}")));
+        let later = ledger.changes.waiting_parameters.filter(|parameters| !change.ends_with(&parameters.to_string()));
+        facts.extend(later.map(|parameters| ("Agreed since", format!("set {parameters}; the same round applies it"))));
     }
     if ledger.changes.is_reversal_pending {
         facts.push(("Marked rows", "the next round reverses their last change".into()));

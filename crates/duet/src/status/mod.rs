@@ -57,11 +57,13 @@ impl Summary {
         let handshake_problems =
             status.handshake_problems.iter().chain(ledger.into_iter().flat_map(|ledger| &ledger.handshake_problems));
         let handshake_facts = handshake_problems.map(|problem| ("Failed handshake", problem.clone()));
+        let describe_loss = |lost| format!("{lost}; start every worker whose disk is left, or else run `duet abandon`");
+        let loss_fact = status.lost_data.as_ref().map(|lost| ("Lost at both operators", describe_loss(lost)));
         Self {
             title: format!("Duet {}", get_party_name(party)),
             problem: ledger.map_or_else(|| Some(explain_missing_primary(status)), |ledger| ledger.refusal.clone()),
             round_progress: ledger.map(|ledger| (ledger.open_upload_count, ledger.round_size)),
-            facts: ledger.into_iter().flat_map(list_facts).chain(handshake_facts).collect(),
+            facts: ledger.into_iter().flat_map(list_facts).chain(loss_fact).chain(handshake_facts).collect(),
             tables: [coordinators].into_iter().chain(workers).collect(),
         }
     }
@@ -211,8 +213,10 @@ mod tests {
     fn text_from_other_nodes_is_escaped() {
         let error = Some("<script>\u{1b}[2J".into());
         let coordinators = vec![CoordinatorStatus { address: "a:1".into(), replica: None, error }];
-        let summary =
-            Summary::new(Party::Helper, &ClusterStatus { coordinators, ledger: None, handshake_problems: Vec::new() });
+        let summary = Summary::new(
+            Party::Helper,
+            &ClusterStatus { coordinators, ledger: None, handshake_problems: Vec::new(), lost_data: None },
+        );
         let (page, text) = (summary.render_page(), summary.to_string());
         assert!(page.contains("&lt;script&gt;") && !page.contains("<script>"));
         assert!(text.contains("<script>") && !text.contains('\u{1b}'));

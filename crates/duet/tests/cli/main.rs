@@ -1,5 +1,6 @@
 //! Tests that run the `duet` executable.
 
+mod abandonment;
 mod approvals;
 mod changes;
 mod compatibility;

@@ -115,19 +115,3 @@ async fn a_lost_list_withholds_no_ack_of_a_later_list_and_causes_no_rejection() 
     let error = cluster.connection.send_upload(&worker, &in_round_0.token, &in_round_0.request).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Unavailable));
 }
-
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "a retry gets no final answer")]
-    async fn a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost() {
-        let (cluster, [upload, _]) = start_cluster_without_first_list().await;
-        // The operators compare their files every 5 s.
-        tokio::time::sleep(Duration::from_secs(20)).await;
-        let worker = cluster.connection.choose_worker(None).await.unwrap();
-        let error = cluster.connection.send_upload(&worker, &upload.token, &upload.request).await.unwrap_err();
-        assert_eq!(error.get_code(), Some(ErrorCode::ListsDeleted), "a retry gets no final answer");
-    }
-}

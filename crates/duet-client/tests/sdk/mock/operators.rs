@@ -160,6 +160,7 @@ impl Operators {
             },
             serving_hash: None,
             gram_hash: None,
+            losses: Vec::new(),
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
         self.versions.push((SignedVersion { record, header }, self.next_rows.clone()));

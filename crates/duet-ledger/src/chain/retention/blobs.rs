@@ -28,7 +28,9 @@ impl Chain {
         let serving_shards = served.flat_map(|(&version, manifest)| manifest.list_serving_shards(version));
         let update_parts =
             self.list_pending_updates().flat_map(|update| Vec::from_iter(BlobId::list_update_parts(&update)));
-        sealed_lists.chain(shards).chain(update_parts).chain(segments).chain(serving_shards)
+        let update_parts = update_parts.chain(self.list_replacement_parts());
+        let blobs = sealed_lists.chain(shards).chain(update_parts).chain(segments).chain(serving_shards);
+        blobs.filter(|blob| !self.is_blob_abandoned(blob))
     }
 
     /// Returns the other required blobs of `versions`: their lists and operator updates, and the shards of those that
@@ -55,7 +57,8 @@ impl Chain {
             let shards = manifest.into_iter().flat_map(move |manifest| BlobId::list_shards(version, &manifest.shards));
             round.map(|round| BlobId::List { round, hash: signed.record.list.hash }).into_iter().chain(shards)
         });
-        lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts)).chain(reversal_parts)
+        let blobs = lists_and_shards.chain(updates.flat_map(BlobId::list_update_parts)).chain(reversal_parts);
+        blobs.filter(|blob| !self.is_blob_abandoned(blob))
     }
 
     /// Returns whether `blob` is not to be stored. No later state of the chain then uses or serves it, so it is safe to act
@@ -64,6 +67,7 @@ impl Chain {
         let held = &self.retention.held;
         let lacks_hash = |hashes: &[Digest], index: u32| hashes.get(index as usize) != Some(&blob.get_hash());
         match *blob {
+            _ if self.is_blob_abandoned(blob) => true,
             BlobId::Segment(segment) => self.is_closed(segment) && !self.index.needed_segments.contains_key(&segment),
             BlobId::Shard { version, index, .. } => {
                 !held.keeps_model(version)

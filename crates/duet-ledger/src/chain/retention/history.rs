@@ -42,6 +42,12 @@ impl SignedModel {
         &self.signed.record
     }
 
+    /// Adds the verified record and manifest to `state`.
+    pub(in crate::chain) fn insert_into(&self, state: &mut Checkpoint) {
+        state.history.insert(self.get_version(), self.signed.clone());
+        state.manifests.extend(self.manifest.clone().map(|manifest| (self.get_version(), manifest)));
+    }
+
     /// Returns the manifest, if both operators have signed a record that commits to it.
     pub fn verify_manifest(&self, deployment: &Deployment) -> Result<&Arc<Manifest>, LedgerError> {
         let record = self.signed.verify(deployment)?;

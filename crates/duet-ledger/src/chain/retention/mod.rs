@@ -133,6 +133,10 @@ impl Chain {
         })
     }
 
+    pub(super) fn retains_any_version(&self, last: Version) -> bool {
+        self.retention.kept.keeps_any_version(last)
+    }
+
     pub(crate) fn get_retention_record(&self) -> &RetentionRecord {
         &self.retention.legacy
     }

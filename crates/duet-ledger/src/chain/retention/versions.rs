@@ -44,6 +44,12 @@ impl KeptVersions {
         version >= self.first_recent_version || self.periodic_versions.contains(&version)
     }
 
+    /// Returns whether the list or the model of any version up to `last` is kept.
+    pub(super) fn keeps_any_version(&self, last: Version) -> bool {
+        self.first_listed_version.min(self.first_recent_version) <= last
+            || self.periodic_versions.first().is_some_and(|first| *first <= last)
+    }
+
     /// Returns the oldest version whose operator updates in `state` are kept.
     pub(in crate::chain) fn find_first_updated_version(&self, state: &Checkpoint) -> Version {
         let oldest_updated = state.operator_updates.keys().nth_back(RETAINED_UPDATE_ROUND_COUNT - 1);

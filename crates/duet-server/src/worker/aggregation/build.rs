@@ -154,7 +154,10 @@ impl Builder {
     async fn load_inputs(&self, round: Round, index: u32, base: BaseShard) -> Result<ShardInputs> {
         let (version, range) =
             (round.get_input_version(), self.identity.deployment.get_parameters().get_shard_rows(index));
-        let bytes = self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?;
+        let bytes = match base.replacement {
+            Some(_) => vec![0; range.len() * size_of::<Row>()].into(),
+            None => self.storage.load_blob(BlobId::Shard { version, index, hash: base.hash }, &[]).await?,
+        };
         let BaseShard { rule, rounds_per_epoch, checks_every_row, has_unchecked_uploads, .. } = base;
         let &Parameters { catalog_rows, max_staleness, ref learning, .. } = self.identity.deployment.get_parameters();
         let settings = Settings { rule, rounds_per_epoch, ..learning.clone() };
@@ -168,8 +171,10 @@ impl Builder {
             updates: Vec::new(),
         };
         let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
-        let restore = base.restore.map(|(sequence_number, hash)| (UpdateOrigin::Restore(sequence_number), hash));
-        for (origin, hash) in reversal.into_iter().chain(restore) {
+        let restores = base.replacement.into_iter().chain(base.restore);
+        for (origin, hash) in
+            reversal.into_iter().chain(restores.map(|(number, hash)| (UpdateOrigin::Restore(number), hash)))
+        {
             let bytes = self.storage.load_blob(BlobId::UpdatePart { origin, index, hash }, &[]).await?;
             inputs.updates.push((origin, UpdatePart::decode(&bytes, range.clone())?));
         }

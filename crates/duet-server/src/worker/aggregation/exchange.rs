@@ -64,9 +64,9 @@ impl Exchange {
         shard_index: u32,
         predicted_widths: Vec<Width>,
     ) -> Result<ShardVerifier> {
-        let mut verifier = match self.plans.wait_for_plan(round).await.holds_legacy_uploads {
-            true => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; predicted_widths.len()]),
-            false => ShardVerifier::new(PassKind::Predicted, predicted_widths),
+        let mut verifier = match self.plans.wait_for_plan(round).await.has_first_pass {
+            false => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; predicted_widths.len()]),
+            true => ShardVerifier::new(PassKind::Predicted, predicted_widths),
         };
         while let Some((kind, widths)) = verifier.get_next_pass() {
             self.metrics.record_rows(kind, widths);

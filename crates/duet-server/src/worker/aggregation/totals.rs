@@ -155,8 +155,8 @@ impl Totals {
         let is_full_width =
             || ShardQuery::new(&self.identity, query.clone()).widths.iter().all(|width| *width == Some(Width::Bits32));
         ensure!(
-            !plan.holds_legacy_uploads || query.kind == PassKind::Replicated && is_full_width(),
-            "round {} holds legacy uploads, so only its replicated total of all rows is released",
+            plan.has_first_pass || query.kind == PassKind::Replicated && is_full_width(),
+            "round {} has no first pass, so only its replicated total of all rows is released",
             query.round
         );
         if query.kind != PassKind::Predicted && self.plans.read_pass(query, |_| ()).is_none() {

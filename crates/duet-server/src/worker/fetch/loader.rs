@@ -129,6 +129,10 @@ impl TableLoader {
                 }
                 // Two publications later the shards may have been deleted.
                 _ = self.wait_for_announcement(Some(Version(version.0 + 1))) => {}
+                // A record with losses may have abandoned them at once.
+                _ = self.tables.wait_for_announcement(|signed| {
+                    signed.record.version > version && !signed.record.losses.is_empty()
+                }) => {}
             }
         }
     }

@@ -6,14 +6,16 @@ use anyhow::Result;
 use duet_control::{LedgerRecord, TIMING};
 use duet_ledger::{AckedBlock, BlobId, Decline, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Ack, InclusionProof, Round, SignedVersion, UploadId, UploadTree, Version, decode_list};
+use duet_protocol::{
+    Ack, FileGroup, InclusionProof, Loss, Round, SignedVersion, UploadId, UploadTree, Version, decode_list,
+};
 use duet_transport::Side;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Ingest;
 use crate::Failure;
-use crate::api::{GetVersion, SearchList, StoreLedgerRecord};
+use crate::api::{GetVersion, IsFileAbandoned, SearchList, StoreLedgerRecord};
 use crate::worker::compute::Priority;
 
 /// The lists that one request searches at a time after an unreachable one. It is the default `max_staleness`.
@@ -48,7 +50,7 @@ impl Ingest {
     pub(super) fn create_expiry_failure(&self, base_version: Version) -> Failure {
         let max_staleness = self.identity.deployment.get_parameters().max_staleness;
         let detail = format!(
-            "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore or a change of parameters"
+            "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore, a change of parameters or an abandonment"
         );
         Failure::new(ErrorCode::Expired, detail)
     }
@@ -138,6 +140,9 @@ impl Ingest {
                 format!("the list of round {round} is past its retention"),
             ));
         };
+        if record.losses.iter().any(Loss::voids_round) {
+            return Err(Failure::new(ErrorCode::ListsDeleted, format!("both operators have abandoned round {round}")));
+        }
         let search = async {
             let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
             let request = SearchList { round, list_hash: record.list.hash, upload_id };
@@ -145,8 +150,22 @@ impl Ingest {
             let holder = holder.unwrap_or(self.identity.id);
             anyhow::Ok(self.network.call_worker(Side::Own, holder, request, TIMING.query_timeout).await?)
         };
-        let proof = search.await.map_err(|error| Failure::from_outage("a published list is unreachable", error))?;
-        Ok(proof.map(|proof| Ack { header, record: Some(record.fold_optional_fields()), proof }))
+        match search.await {
+            Ok(proof) => Ok(proof.map(|proof| Ack { header, record: Some(record.fold_optional_fields()), proof })),
+            Err(error) => Err(self.explain_unreadable_list(round, error).await),
+        }
+    }
+
+    /// Returns the failure of a request that needs the list of `round`, whose read has met `error`.
+    pub(crate) async fn explain_unreadable_list(&self, round: Round, error: anyhow::Error) -> Failure {
+        match self.uplink.direct.call(IsFileAbandoned { file: (FileGroup::Lists, round.0) }, TIMING.query_timeout).await
+        {
+            Ok(true) => Failure::new(
+                ErrorCode::ListsDeleted,
+                format!("both operators have abandoned the list of round {round}"),
+            ),
+            _ => Failure::from_outage("a published list is unreachable", error),
+        }
     }
 }
 

@@ -80,6 +80,7 @@ fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
             model_hash,
             serving_hash: None,
             gram_hash: None,
+            losses: Vec::new(),
             changes: Default::default(),
         };
         previous_hash = record.compute_hash();

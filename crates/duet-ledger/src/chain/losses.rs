@@ -1,0 +1,109 @@
+//! What the chain has abandoned, and what follows from that for files, rounds and blocks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::{Digest, FileGroup, Loss, OperatorUpdate, Round, UpdateOrigin, Version};
+
+use super::Chain;
+use crate::{BlobId, FileId, FileSet};
+
+/// The part of the hashed state that abandonments produce.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct LossState {
+    /// What the record of each unpublished version will list.
+    pub(super) unpublished: BTreeMap<Version, Vec<Loss>>,
+    /// The abandoned files, until the retention of all of them has ended.
+    pub(super) files: Arc<FileSet>,
+    /// The last version that `files` can belong to.
+    pub(super) last_file_version: Version,
+    /// The sequence number and the hash of the part that replaces each lost shard in the next version.
+    pub(super) replacement: BTreeMap<u32, (u64, Digest)>,
+    /// The lists of earlier rounds were in lost blocks.
+    pub(super) first_listed_round: Round,
+    /// Every earlier round was published or void when blocks were last abandoned.
+    pub(super) end_round: Round,
+    /// The height of the first block after that abandonment. It is above every lost block.
+    pub(super) min_height: u64,
+}
+
+impl LossState {
+    /// Removes what `version` has published. `chain` precedes that publication.
+    pub(super) fn record_publication(&mut self, version: Version, chain: &Chain) {
+        self.unpublished.remove(&version);
+        self.replacement.clear();
+        if !self.files.get_groups().is_empty() && !chain.retains_any_version(self.last_file_version) {
+            self.files = Arc::default();
+        }
+    }
+}
+
+impl Chain {
+    /// Returns the height of the next block.
+    pub fn get_next_height(&self) -> u64 {
+        (self.get_height() + 1).max(self.get_losses().min_height)
+    }
+
+    /// Returns whether `file` is abandoned. That may be forgotten once its retention has ended.
+    pub fn is_file_abandoned(&self, file: FileId) -> bool {
+        let files = &self.get_losses().files;
+        files.contains(file)
+            || file.0 == FileGroup::Lists && files.contains((FileGroup::Records, file.1.saturating_add(1)))
+    }
+
+    /// Returns whether `round` is void, or precedes abandoned blocks. No total of it is ever computed again.
+    pub fn is_round_abandoned(&self, round: Round) -> bool {
+        round < self.get_losses().end_round || self.is_round_void(round)
+    }
+
+    /// Returns the sequence number and the hash of the part that replaces each lost shard in the next version.
+    pub fn get_replacement(&self) -> &BTreeMap<u32, (u64, Digest)> {
+        &self.get_losses().replacement
+    }
+
+    /// Returns whether the unpublished `round` is evaluated at the widths that its input version predicts.
+    pub fn has_first_pass(&self, round: Round) -> bool {
+        let lacks_widths = round.get_output_version() == self.get_next_version() && !self.get_replacement().is_empty();
+        !lacks_widths && !self.holds_legacy_uploads(round)
+    }
+
+    pub(super) fn is_round_void(&self, round: Round) -> bool {
+        let version = round.get_output_version();
+        let published = self.get_version(version).map(|signed| &signed.record.losses);
+        published.or(self.get_losses().unpublished.get(&version)).into_iter().flatten().any(Loss::voids_round)
+    }
+
+    pub(super) fn is_blob_abandoned(&self, blob: &BlobId) -> bool {
+        blob.get_file_id().is_some_and(|file| self.is_file_abandoned(file))
+    }
+
+    pub(super) fn list_replacement_parts(&self) -> impl Iterator<Item = BlobId> {
+        (self.get_replacement().iter()).map(|(&index, &(number, hash))| BlobId::UpdatePart {
+            origin: UpdateOrigin::Restore(number),
+            index,
+            hash,
+        })
+    }
+
+    /// Returns the losses in the record of the next version.
+    pub(super) fn derive_next_losses(&self) -> Vec<Loss> {
+        let mut losses = self.get_losses().unpublished.get(&self.get_next_version()).cloned().unwrap_or_default();
+        let mut updates = BTreeMap::<u64, BTreeMap<u32, Digest>>::new();
+        for (&index, &(number, hash)) in self.get_replacement() {
+            updates.entry(number).or_default().insert(index, hash);
+        }
+        losses.extend(updates.into_iter().map(|(number, parts)| {
+            let indices = parts.keys().map(|&index| u64::from(index)).collect();
+            Loss::ReplacedShards(
+                indices,
+                OperatorUpdate { origin: UpdateOrigin::Restore(number), parts }.compute_hash(),
+            )
+        }));
+        losses
+    }
+
+    pub(super) fn get_losses(&self) -> &LossState {
+        &self.state.summary.extension_v4.losses
+    }
+}

@@ -1,0 +1,53 @@
+//! An administrator's calls for data of which no copy is left.
+
+use anyhow::{Context, Result};
+use duet_dpf::Row;
+use duet_ledger::{Abandonment, BlobId, CosignedChange, LostFiles, Manifest};
+use duet_protocol::{UpdatePart, Version, hash_bytes};
+
+use super::{Admin, CALL_TIMEOUT, Restore};
+use crate::api::{FindLostData, LostData};
+
+impl Admin {
+    /// Returns what the running nodes of both operators lack, if anything.
+    pub async fn find_lost_data(&self) -> Result<Option<LostData>> {
+        Ok(self.primary.call_with_retry(FindLostData { skips_new_primary: false }, CALL_TIMEOUT).await?)
+    }
+
+    /// Returns the change that abandons `files`, for [`Admin::approve_restore`]. `shards` holds the index and the new rows of
+    /// each shard that needs them, in ascending order.
+    pub fn prepare_abandonment(&self, files: LostFiles, shards: Vec<(u32, Vec<Row>)>) -> Restore {
+        let encode_part = |(index, rows): (u32, Vec<Row>)| {
+            let rows = self.deployment.get_parameters().get_shard_rows(index).zip(rows).collect();
+            let bytes = UpdatePart { rows, rescaling: None }.encode();
+            ((index, hash_bytes(&bytes)), bytes)
+        };
+        let (replacement, parts) = shards.into_iter().map(encode_part).unzip();
+        Restore { change: CosignedChange::Abandon(Abandonment::Files { files, replacement }.into()), parts }
+    }
+
+    /// Returns the rows of each shard in `indices` from the newest retained version of which it can be read, with that version.
+    pub async fn download_latest_shards(&self, indices: &[u32]) -> Result<Vec<(Version, Vec<Row>)>> {
+        let mut shards = vec![None; indices.len()];
+        for model in self.list_retained_models().await?.into_iter().rev() {
+            let Ok(manifest) = self.get_manifest(model.version).await else { continue };
+            for (shard, &index) in shards.iter_mut().zip(indices).filter(|(shard, _)| shard.is_none()) {
+                let rows = self.download_corrected_shard(model.version, &manifest, index).await;
+                *shard = rows.ok().map(|rows| (model.version, rows));
+            }
+        }
+        let describe = |index| format!("no retained version has a readable copy of shard {index}");
+        shards.into_iter().zip(indices).map(|(shard, index)| shard.with_context(|| describe(index))).collect()
+    }
+
+    /// Returns one shard of `version`, without the changes that the guard has marked in it.
+    async fn download_corrected_shard(&self, version: Version, manifest: &Manifest, index: u32) -> Result<Vec<Row>> {
+        let hash = *manifest.shards.get(index as usize).context("the shard does not exist")?;
+        let mut rows = bytemuck::pod_collect_to_vec(&self.download_blob(BlobId::Shard { version, index, hash }).await?);
+        if let Some((reversal, &hash)) = manifest.get_reversal(version).zip(manifest.reversal_parts.get(&index)) {
+            let part = self.download_part(BlobId::UpdatePart { origin: reversal.origin, index, hash }, index).await?;
+            part.apply_to(reversal.origin, self.deployment.get_parameters().get_shard_rows(index).start, &mut rows);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,121 @@
+//! `duet abandon`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use duet_ledger::Abandonment;
+use duet_model::{LANE_COUNT, Row};
+use duet_protocol::{Deployment, IndexSet, Parameters};
+use duet_server::api::LostData;
+use duet_server::{Admin, Approval, CosignedChange};
+use duet_training::model_file::EmbeddingFile;
+
+use crate::approval::{create_approval, report_outcome};
+use crate::operator::ConfigArgument;
+use crate::runtime;
+
+/// Show the data of which neither operator has a copy, and continue without it
+///
+/// First start every node of both operators whose disk is left, because a stopped one looks like a lost one. Once both
+/// operators have run this with --approve, the data is gone for good, even if a copy returns. The next version's record
+/// names it, and `duet audit` shows it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  duet abandon --config leader/duet.toml\n  \
+    duet abandon --approve --rows-from export.safetensors --config leader/duet.toml")]
+pub struct Arguments {
+    /// Approve the abandonment. Without this, nothing changes
+    #[arg(long)]
+    approve: bool,
+    /// Take the rows of lost shards from this .safetensors file of `duet model export` [default: the newest retained version
+    /// that has each shard]
+    #[arg(long, value_name = "FILE")]
+    rows_from: Option<PathBuf>,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    runtime::block_on(async {
+        let (admin, deployment) = (arguments.config.open_admin()?, arguments.config.open()?.load_deployment()?);
+        let Some(lost_data) = admin.find_lost_data().await? else {
+            ensure!(
+                !arguments.approve,
+                "nothing is abandoned, because a copy of every file can be read or may be reconstructed"
+            );
+            println!("Nothing is lost.");
+            return Ok(());
+        };
+        println!("Lost: {lost_data}.");
+        let status = admin.get_ledger_status().await?.changes;
+        let (approval, parts) = match lost_data {
+            LostData::Blocks(blocks) => {
+                println!("The deployment continues from version {}.", blocks.model.get_version());
+                let change = CosignedChange::Abandon(Abandonment::Blocks(blocks).into());
+                (create_approval(&status, change)?, None)
+            }
+            LostData::Files(files, indices) => {
+                if !files.segments.is_empty() {
+                    println!(
+                        "Their uploads are never applied. If one is in the oldest sealed round, that whole round is void."
+                    );
+                }
+                let parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
+                let shards = match &arguments.rows_from {
+                    Some(path) if !indices.is_empty() => read_shards(path, &deployment, &parameters, &indices)?,
+                    _ => download_shards(&admin, &indices).await?,
+                };
+                let parts = admin.prepare_abandonment(files, indices.into_iter().zip(shards).collect());
+                (create_approval(&status, parts.get_change().clone())?, Some(parts))
+            }
+        };
+        if !arguments.approve {
+            println!(
+                "Start every node whose disk is left. If this is still lost, both operators repeat the command with --approve."
+            );
+            return Ok(());
+        }
+        let Approval { sequence_number, .. } = approval;
+        match parts {
+            Some(parts) => admin.approve_restore(sequence_number, &parts).await?,
+            None => admin.approve_change(approval.clone()).await?,
+        }
+        report_outcome(&admin, &approval).await
+    })
+}
+
+/// Returns the rows of the shards with `indices` from the retained versions.
+async fn download_shards(admin: &Admin, indices: &BTreeSet<u32>) -> Result<Vec<Vec<Row>>> {
+    let indices = Vec::from_iter(indices.iter().copied());
+    let shards = admin.download_latest_shards(&indices).await.context("give --rows-from with an exported model")?;
+    let mut sources = BTreeMap::<_, Vec<u64>>::new();
+    for ((version, _), index) in shards.iter().zip(indices) {
+        sources.entry(*version).or_default().push(index.into());
+    }
+    for (version, indices) in sources {
+        println!("Shards {} return to their rows in version {version}.", IndexSet::from_iter(indices));
+    }
+    Ok(shards.into_iter().map(|(_, rows)| rows).collect())
+}
+
+/// Returns the rows of the shards with `indices` from the export at `path`.
+fn read_shards(
+    path: &Path,
+    deployment: &Deployment,
+    parameters: &Parameters,
+    indices: &BTreeSet<u32>,
+) -> Result<Vec<Vec<Row>>> {
+    let (file, catalog_rows) = (EmbeddingFile::read(path, parameters.catalog_rows)?, parameters.catalog_rows);
+    ensure!(
+        file.is_complete() && file.get_row_count() == catalog_rows as usize,
+        "{} lacks lanes or rows, expected a .safetensors export with catalog_rows={catalog_rows}",
+        path.display()
+    );
+    let mut rows = vec![[0; LANE_COUNT]; file.get_row_count()];
+    file.write_rows(&parameters.learning, Some(&deployment.get_id().to_string()), &mut rows)
+        .with_context(|| format!("cannot take rows from {}", path.display()))?;
+    let shard_indices = IndexSet::from_iter(indices.iter().copied().map(u64::from));
+    println!("Shards {shard_indices} return to their rows in {}.", path.display());
+    let get_shard = |index: &u32| parameters.get_shard_rows(*index).map(|row| rows[row as usize]).collect();
+    Ok(indices.iter().map(get_shard).collect())
+}
