@@ -150,7 +150,9 @@ impl Cosigner {
     pub fn find_outage(&self, now: Duration) -> Option<&'static str> {
         match self.get_peer_status(now) {
             None => Some("the other operator is unreachable"),
-            Some(status) if status.worker_count == 0 => Some("the other operator has no workers"),
+            Some(status) if status.worker_count == 0 && status.is_registration_complete => {
+                Some("the other operator has no workers")
+            }
             Some(status) if status.has_unresolved_block => {
                 Some("the other operator must resolve a block of an earlier release; its status shows how")
             }
@@ -236,6 +238,7 @@ impl Cosigner {
         let approval = self.summarize_approval(ledger.get_chain(), scheduler);
         let approval_hash = approval.as_ref().map(|approval| approval.hash);
         let workers = scheduler.list_workers();
+        let is_registration_complete = scheduler.is_registration_complete(now, ledger.get_chain());
         PeerStatus {
             is_synchronized: self.is_synchronized,
             ledger_origin: LedgerOrigin::Original,
@@ -251,7 +254,8 @@ impl Cosigner {
             phone_fault: crate::PhoneFault::find(workers.iter().map(|worker| &worker.load)),
             round_size: self.round_size,
             worker_count: scheduler.count_workers() as u32,
-            worker_shortage: WorkerShortage::find(&workers, self.copy_count),
+            is_registration_complete,
+            worker_shortage: WorkerShortage::find(&workers, self.copy_count).filter(|_| is_registration_complete),
             loaded_version: scheduler.get_loaded_version(),
             sealing_key,
             attestation: self.stored_version.as_ref().map(|stored| stored.attestation.clone()),

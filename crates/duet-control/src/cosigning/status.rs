@@ -41,6 +41,8 @@ pub struct PeerStatus {
     pub round_size: u32,
     /// The number of live workers.
     pub worker_count: u32,
+    /// See [`Scheduler::is_registration_complete`](crate::Scheduler::is_registration_complete).
+    pub is_registration_complete: bool,
     /// Why the workers cannot store an upload, if they cannot.
     pub worker_shortage: Option<WorkerShortage>,
     /// The newest version that nearly all workers have in memory.

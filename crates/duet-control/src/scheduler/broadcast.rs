@@ -1,6 +1,7 @@
 //! The commands that go to every worker: the other operator's directory, the status and published versions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use duet_ledger::Chain;
 use duet_protocol::Version;
@@ -15,6 +16,11 @@ impl Scheduler {
     pub fn is_cut_off(&self) -> bool {
         let mut workers = self.membership.list_active().peekable();
         workers.peek().is_some() && workers.all(|worker| worker.load.is_cut_off)
+    }
+
+    /// Returns whether the running workers have had the time to register. Before that, a lack of workers refuses no upload.
+    pub fn is_registration_complete(&self, now: Duration, chain: &Chain) -> bool {
+        chain.get_latest_version().is_none() || now >= self.get_registration_deadline()
     }
 
     pub(super) fn broadcast_conditions(&mut self, chain: &Chain, conditions: &Conditions) {
@@ -40,7 +46,9 @@ impl Scheduler {
         let storing_count =
             self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let workers = self.membership.workers.values().map(|worker| (worker.state, worker.is_draining, &worker.load));
-        let shortage = WorkerShortage::find_among(workers, self.policy.copy_count);
+        // A new primary's directory is empty until the registration is complete.
+        let shortage = WorkerShortage::find_among(workers, self.policy.copy_count)
+            .filter(|_| !self.get_directory().members.is_empty());
         let status = Arc::new(RoundStatus {
             is_synchronized: conditions.is_synchronized,
             ledger_record: conditions.ledger_record.clone(),

@@ -2,13 +2,14 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use duet_control::WorkerCommand;
 use duet_protocol::Party;
 use duet_server::PrimaryClient;
-use duet_server::api::{GetLedgerStatus, PrimaryMethod};
-use duet_transport::{Role, Side};
+use duet_server::api::{GetLedgerStatus, PollCommands, PrimaryMethod, Register};
+use duet_transport::{Method, Role, Side};
 use futures::FutureExt;
 
 use crate::disk::DiskMode;
@@ -16,7 +17,7 @@ use crate::endpoint::Message;
 use crate::publication::set_down;
 use crate::scenario::{Options, Scenario, assert_within_limit, start_servers};
 use crate::system::get_time;
-use crate::topology::NodeId;
+use crate::topology::{NodeId, PARTIES, draw_duration};
 
 #[test]
 fn a_primary_is_elected_when_syncs_take_two_seconds() {
@@ -73,6 +74,40 @@ fn one_slow_sync_delays_the_next_election_by_at_most_10_seconds() {
         };
         // The second in which the primary is elected counts too.
         (0..60).take_while(has_no_primary).count() as u64 + 1
+    });
+}
+
+/// The workers' registrations take between 300 and 600 ms. The control stops a follower of each operator instead.
+#[test]
+fn a_new_primary_refuses_no_upload_while_its_workers_register() {
+    assert_within_limit("statuses that refuse uploads", 0, |directory, has_trigger| {
+        let refusal_count = Arc::new(AtomicU64::new(0));
+        let carrier_count = refusal_count.clone();
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            let (method_name, refusal_count) = (call.method_name.clone(), carrier_count.clone());
+            Box::pin(async move {
+                if method_name == Register::NAME {
+                    tokio::time::sleep(draw_duration(300..600)).await;
+                }
+                let response = endpoint.send(Message::Rpc(call)).await?;
+                if method_name == PollCommands::NAME && endpoint.source.get_party() == Party::Leader {
+                    let commands: <PollCommands as Method>::Response = borsh::from_slice(&response).unwrap();
+                    let is_refusal = |command: &WorkerCommand| matches!(command, WorkerCommand::SetStatus(status) if status.refusal.is_some() || status.worker_shortage.is_some());
+                    refusal_count.fetch_add(commands.iter().flatten().any(is_refusal).into(), Ordering::Relaxed);
+                }
+                Ok(response)
+            })
+        });
+        scenario.run_for(10);
+        refusal_count.store(0, Ordering::Relaxed);
+        for party in PARTIES {
+            let primary = scenario.world.find_primary(party).unwrap();
+            let coordinators = scenario.world.topology.list_nodes(party, Role::Coordinator);
+            let stopped = coordinators.into_iter().find(|id| (*id == primary) == has_trigger).unwrap();
+            set_down(&mut scenario, &[stopped], true);
+            scenario.run_for(10);
+        }
+        refusal_count.load(Ordering::Relaxed)
     });
 }
 
