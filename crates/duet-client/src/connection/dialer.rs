@@ -1,9 +1,11 @@
 //! Opens connections to the workers of one operator, directly or through an HTTP proxy.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::FutureExt;
 use http::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
@@ -57,7 +59,8 @@ impl Dialer {
     }
 
     /// Connects to the worker at `uri`, which has a host. The TCP and the TLS handshake each have `connect_timeout`.
-    pub(super) async fn connect(&self, uri: &Uri) -> io::Result<Socket> {
+    /// During the latter, `on_progress` gets the time of the last packet from the worker.
+    pub(super) async fn connect(&self, uri: &Uri, on_progress: impl Fn(Instant)) -> io::Result<Socket> {
         let (started_at, limit) = (Instant::now(), self.options.connect_timeout);
         let create_error = |_| create_timeout_error("connect_timeout", limit);
         let stream = timeout(limit, self.connect_tcp(uri.clone())).await.map_err(create_error)??;
@@ -66,7 +69,14 @@ impl Dialer {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host).map_err(io::Error::other)?;
         let address = stream.peer_addr()?.ip();
-        let handshake = self.tls_connector.connect(name, MeteredStream::new(stream));
+        let stream = MeteredStream::new(stream);
+        let get_receive_time = stream.create_receive_clock();
+        let mut handshake = self.tls_connector.connect(name, stream);
+        let handshake = poll_fn(|context| {
+            let poll = handshake.poll_unpin(context);
+            on_progress(get_receive_time());
+            poll
+        });
         let result = timeout(limit, handshake).await.map_err(create_error).flatten();
         let stream = result.inspect_err(|_| self.resolver.record_failure(address))?;
         Socket::open(stream, round_trip_time, self.options.send_buffer_bytes).await
@@ -144,7 +154,7 @@ mod tests {
                 stream.read_u8().await.unwrap();
                 index
             };
-            let (result, index) = tokio::join!(dialer.connect(&uri), close_connection);
+            let (result, index) = tokio::join!(dialer.connect(&uri, drop), close_connection);
             assert!(result.is_err());
             assert_eq!(index, expected_index);
         }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::ConnectionOptions;
 use super::dialer::Dialer;
@@ -20,9 +20,9 @@ use super::resolver::Resolver;
 use super::worker::Worker;
 use crate::Error;
 
-/// A read also goes to the next worker if the handshakes, or the response after them, take longer than this. It is three
-/// round trips on a slow mobile network.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A read also goes to the next worker after `connect_timeout` divided by this. By default that is three round trips on a
+/// slow mobile network. Each packet of a handshake restarts twice that delay, which exceeds a packet's time at 12 kbit/s.
+const HEDGE_DIVISOR: u32 = 3;
 /// One read tries this many discovered workers before the profile's endpoints.
 const MAX_DISCOVERED_READ_COUNT: usize = 3;
 /// One read tries at most this many workers.
@@ -191,16 +191,31 @@ impl Directory {
         loop {
             let worker = workers.next();
             reads.extend(worker.clone().map(&read_from));
-            let mut result = timeout(HEDGE_DELAY, reads.next()).await;
-            if result.is_err() && worker.is_some_and(|worker| worker.has_responded_within(HEDGE_DELAY)) {
-                result = timeout(HEDGE_DELAY, reads.next()).await;
+            tokio::select! {
+                biased;
+                result = reads.next() => match result {
+                    Some(Ok(value)) => return Ok(value),
+                    Some(Err(error)) => errors.push(error),
+                    None => return Err(ReadErrors(errors)),
+                },
+                () = self.wait_until_late(worker.as_ref()) => {}
             }
-            match result {
-                Ok(Some(Ok(value))) => return Ok(value),
-                Ok(Some(Err(error))) => errors.push(error),
-                Ok(None) => return Err(ReadErrors(errors)),
-                Err(_) => {}
+        }
+    }
+
+    /// Resolves when a read that starts now from `worker` should also go to the next one.
+    async fn wait_until_late(&self, worker: Option<&Worker>) {
+        let (start_time, connect_timeout) = (Instant::now(), self.dialer.options.connect_timeout);
+        let delay = connect_timeout / HEDGE_DIVISOR;
+        loop {
+            let handshake_time = worker.and_then(Worker::get_handshake_time).filter(|time| *time >= start_time);
+            // The handshakes of other requests must not delay this one for ever.
+            let deadline =
+                handshake_time.map_or(start_time + delay, |time| time.min(start_time + connect_timeout) + 2 * delay);
+            if deadline <= Instant::now() {
+                return;
             }
+            sleep_until(deadline).await;
         }
     }
 

@@ -153,6 +153,16 @@ impl Connection {
         }
     }
 
+    /// Resolves once service discovery has had a new answer, which shows that the link does not cause the silence of `worker`.
+    pub(super) async fn wait_for_link(&self, worker: &Worker) {
+        let start_time = Instant::now();
+        worker.record_failure();
+        while self.shared.service_cache.lock().service.as_ref().is_none_or(|service| service.received_at < start_time) {
+            self.update_service_after(true).await;
+            sleep(MIN_REFRESH_INTERVAL / 5).await;
+        }
+    }
+
     async fn update_service_after(&self, has_failure: bool) {
         let (is_due, is_usable, is_failing) = {
             let cache = self.shared.service_cache.lock();

@@ -45,7 +45,8 @@ pub struct ConnectionOptions {
     /// The limit for name resolution with the TCP handshake, and again for the TLS handshake.
     pub connect_timeout: Duration,
     /// A request pings its worker once in this time, or three times once a pong has been late. It is abandoned if no byte
-    /// arrives for `probe_delay + connect_timeout`, plus three times the longest delay that the link has shown.
+    /// arrives for `probe_delay + connect_timeout`, plus three times the longest delay that the link has shown. That
+    /// limit is four times as long while no other connection gets an answer either.
     pub probe_delay: Duration,
     /// The longest time without progress of the request or the response, for a worker that does answer pings.
     pub response_timeout: Duration,
@@ -313,7 +314,9 @@ impl Connection {
         if let Some(round) = options.busy_round {
             message.headers_mut().insert(BUSY_ROUND_HEADER, round.0.into());
         }
-        let body = worker.send_after(on_connected, self.get_pool(), message, max_body_bytes, traffic).await?;
+        let wait_for_link = || Box::pin(self.wait_for_link(worker));
+        let body =
+            worker.send_after(on_connected, wait_for_link, self.get_pool(), message, max_body_bytes, traffic).await?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
     }

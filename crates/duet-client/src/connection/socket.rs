@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_rustls::client::TlsStream;
 
 use super::ConnectionOptions;
@@ -29,6 +29,8 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 const PINGS_PER_PROBE_DELAY: u32 = 3;
 /// A lost packet silences a connection for about one queueing delay, and TCP's slow start can double that delay.
 const QUEUEING_DELAY_FACTOR: u32 = 3;
+/// If no other connection gets an answer either, the link is the likely cause of a silence, which may be this many times as long.
+const SILENT_LINK_FACTOR: u32 = 4;
 /// A ping or a pong that follows fewer bytes than this does not wait in a queue.
 const MAX_UNQUEUED_BYTES: u64 = 1 << 10;
 /// A worker that takes this much longer than two round trips to answer a ping may be hardly running.
@@ -112,7 +114,14 @@ impl LivenessMonitor {
 
     /// Returns when the connection counts as dead. Calls `on_pong`, with whether the pong was late, for each ping that
     /// found the link idle in both directions. The link then explains neither a late pong nor a request that does not advance.
-    pub(super) async fn wait_for_failure(&mut self, options: &ConnectionOptions, on_pong: impl Fn(bool)) -> io::Error {
+    ///
+    /// `wait_for_link` must resolve once another connection has had an answer. It is called shortly before a silence times out.
+    pub(super) async fn wait_for_failure<F: Future<Output = ()>>(
+        &mut self,
+        options: &ConnectionOptions,
+        on_pong: impl Fn(bool),
+        wait_for_link: impl Fn() -> F,
+    ) -> io::Error {
         let started_at = Instant::now();
         if let Some(ping) = &mut self.pending_ping {
             *ping = PendingPing { sent_at: started_at, is_queued: true, ..*ping };
@@ -122,7 +131,7 @@ impl LivenessMonitor {
                 let ping_count = if self.is_late(self.queueing_delay) { PINGS_PER_PROBE_DELAY } else { 1 };
                 sleep(options.probe_delay / ping_count).await;
             }
-            match self.exchange_ping(options, started_at).await {
+            match self.exchange_ping(options, started_at, &wait_for_link).await {
                 Ok(Some(pong_delay)) => on_pong(self.is_late(pong_delay)),
                 Ok(None) => {}
                 Err(error) => return error,
@@ -131,33 +140,44 @@ impl LivenessMonitor {
     }
 
     /// Returns the delay of the pong, unless it or its ping was queued behind other bytes.
-    async fn exchange_ping(
+    async fn exchange_ping<F: Future<Output = ()>>(
         &mut self,
         options: &ConnectionOptions,
         started_at: Instant,
+        wait_for_link: impl Fn() -> F,
     ) -> io::Result<Option<Duration>> {
         let ping = match self.pending_ping {
             Some(ping) => ping,
             None => self.send_ping()?,
         };
         let mut pong = pin!(poll_fn(|context| self.pings.poll_pong(context)));
-        let mut deadline = started_at;
+        let get_receive_time = || self.meter.lock().received_at.max(started_at);
+        let mut has_pong = false;
         loop {
-            let result = timeout_at(deadline, &mut pong).await;
-            let received_at = self.meter.lock().received_at.max(started_at);
+            let received_at = get_receive_time();
             self.queueing_delay = self.queueing_delay.max(received_at.saturating_duration_since(ping.sent_at));
-            if let Ok(result) = result {
-                result.map_err(io::Error::other)?;
+            if has_pong {
                 self.pending_ping = None;
                 self.meter.lock().has_pending_ping = false;
                 let is_pong_queued = self.meter.lock().received_bytes - ping.received_bytes > MAX_UNQUEUED_BYTES;
                 return Ok((!ping.is_queued && !is_pong_queued).then(|| ping.sent_at.elapsed()));
             }
             let limit = options.probe_delay + options.connect_timeout + QUEUEING_DELAY_FACTOR * self.queueing_delay;
-            deadline = received_at + limit;
-            if deadline <= Instant::now() {
-                let message = format!("the worker stopped responding: no byte and no pong arrived for {limit:.1?}");
-                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            let wait_for_timeout = async {
+                sleep_until(received_at + limit - options.probe_delay).await;
+                if get_receive_time() == received_at {
+                    _ = timeout_at(received_at + SILENT_LINK_FACTOR * limit, wait_for_link()).await;
+                    sleep_until(received_at + limit).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = &mut pong => has_pong = result.map_err(io::Error::other).map(|_| true)?,
+                () = wait_for_timeout => if get_receive_time() == received_at {
+                    let silence = received_at.elapsed();
+                    let message = format!("the worker stopped responding: no byte and no pong arrived for {silence:.1?}");
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+                }
             }
         }
     }
@@ -203,6 +223,12 @@ impl MeteredStream {
                 has_pending_ping: false,
             })),
         }
+    }
+
+    /// Returns a function that tells when the last byte arrived, or before the first when the stream was created.
+    pub(super) fn create_receive_clock(&self) -> impl Fn() -> Instant + use<> {
+        let meter = self.meter.clone();
+        move || meter.lock().received_at
     }
 }
 

@@ -43,6 +43,7 @@ struct Inner {
 #[derive(Default)]
 struct Health {
     responded_at: Option<Instant>,
+    handshake_time: Option<Instant>,
     failed_at: Option<Instant>,
     request_count: u32,
     /// When `request_count` last rose from 0.
@@ -85,8 +86,9 @@ impl Worker {
         health.failed_at > health.responded_at && health.failed_at.is_some_and(|at| at.elapsed() < AVOIDANCE_PERIOD)
     }
 
-    pub(super) fn has_responded_within(&self, duration: Duration) -> bool {
-        self.0.health.lock().responded_at.is_some_and(|at| at.elapsed() < duration)
+    /// Returns when a handshake with this worker last advanced.
+    pub(super) fn get_handshake_time(&self) -> Option<Instant> {
+        self.0.health.lock().handshake_time
     }
 
     /// Resolves when this worker is slow to answer a ping.
@@ -113,13 +115,15 @@ impl Worker {
         max_body_bytes: usize,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
-        self.send_after(ready(()), pool, message, max_body_bytes, traffic).await
+        self.send_after(ready(()), || ready(()), pool, message, max_body_bytes, traffic).await
     }
 
     /// Does the same as [`Self::send`], and awaits `on_connected` once it has a connection, before the first byte.
-    pub(super) async fn send_after(
+    /// A silent connection is kept for longer while `wait_for_link` is pending.
+    pub(super) async fn send_after<F: Future<Output = ()>>(
         &self,
         on_connected: impl Future<Output = ()>,
+        wait_for_link: impl Fn() -> F,
         pool: &SocketPool,
         mut message: Message,
         max_body_bytes: usize,
@@ -151,7 +155,7 @@ impl Worker {
             biased;
             result = exchange.run(&mut socket.sender, message, early_bytes, max_body_bytes) => result,
             cause = exchange.wait_for_timeout(dialer.options.response_timeout, has_pending_ping) => Err(ExchangeError::Connection(cause)),
-            cause = socket.monitor.wait_for_failure(&dialer.options, on_pong) => Err(ExchangeError::Connection(cause)),
+            cause = socket.monitor.wait_for_failure(&dialer.options, on_pong, wait_for_link) => Err(ExchangeError::Connection(cause)),
         };
         *traffic = exchange.get_traffic();
         let response = result.map_err(|error| {
@@ -184,7 +188,7 @@ impl Worker {
     }
 
     async fn connect(&self) -> io::Result<Socket> {
-        let result = self.0.dialer.connect(&self.0.uri).await;
+        let result = self.0.dialer.connect(&self.0.uri, |time| self.0.health.lock().handshake_time = Some(time)).await;
         result.inspect(|_| self.record_response()).inspect_err(|_| self.record_failure())
     }
 

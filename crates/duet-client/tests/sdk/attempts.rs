@@ -200,6 +200,21 @@ async fn paused_worker_is_unknown_on_an_open_connection_and_refused_on_a_new_one
     }
 }
 
+/// If the link were taken for the cause, `response_timeout` would end the attempt first.
+#[tokio::test]
+async fn paused_worker_gets_no_extension_while_another_answers() {
+    let mut cluster = MockCluster::start(2);
+    let [probe_delay, connect_timeout, response_timeout] = [50, 2000, 3500].map(Duration::from_millis);
+    let options = ConnectionOptions { probe_delay, connect_timeout, response_timeout, ..Default::default() };
+    let connection = Connection::new(cluster.deployment.clone(), options).unwrap();
+    let mut phone = open_phone(connection.clone(), MemoryStorage::default());
+    prepare_upload(&mut phone).await;
+    let chosen = connection.choose_worker(None).await.unwrap();
+    cluster.workers.iter_mut().find(|worker| worker.url == chosen.get_url()).unwrap().pause();
+    let error = send_outbox(&phone, &connection).await.unwrap_err();
+    assert!(error.to_string().contains("stopped responding"), "{error}");
+}
+
 #[tokio::test]
 async fn responsive_worker_has_until_the_response_timeout() {
     let cluster = MockCluster::start(1);

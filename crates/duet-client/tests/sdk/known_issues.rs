@@ -1,36 +1,9 @@
 //! Tests of open bugs in the SDK.
 
-use std::time::Duration;
-
 use duet_client::*;
-use duet_protocol::Party;
 
-use crate::links::send_delayed_upload;
 use crate::mock::*;
 use crate::send_limit::{interrupt_session, open_phone_with_limit_of_3_fetches};
-
-/// A read also goes to the next worker if a handshake takes over a second, as a worker's certificates do at 12 kbit/s.
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "service discovery opens several connections on a slow link")]
-async fn service_discovery_needs_one_connection_on_a_slow_link() {
-    let cluster = MockCluster::start(1);
-    let (link, deployment) =
-        cluster.start_link(LinkOptions { chunk_time: Duration::from_secs(32), is_proxy: false }).await;
-    let [mut leader, helper] = [Party::Leader, Party::Helper].map(|party| deployment.get_profile(party).clone());
-    leader.endpoints.push(link.url.replace("localhost", "127.0.0.1"));
-    let options = ConnectionOptions { connect_timeout: Duration::from_mins(5), ..Default::default() };
-    Connection::new(Deployment::new(leader, helper).unwrap(), options).unwrap().get_sealing_keys().await.unwrap();
-    assert_eq!(link.get_connection_count(), 1, "service discovery opens several connections on a slow link");
-}
-
-/// The phone has no measure of the link's queue before a ping has passed it, and a lost packet delays that ping.
-#[tokio::test]
-#[ignore = "known issue"]
-#[should_panic(expected = "the phone abandons a link that resends a packet")]
-async fn an_upload_outlasts_a_retransmission_before_its_first_pong() {
-    send_delayed_upload(Duration::from_secs(14), ConnectionOptions::default().connect_timeout).await;
-}
 
 /// A session that is cancelled before its fetch is answered has no version, so its count takes the one at the next call.
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_client::*;
-use duet_protocol::{Request, RequestKind};
+use duet_protocol::{Party, Request, RequestKind};
 
 use crate::mock::*;
 
@@ -92,7 +92,7 @@ async fn a_link_that_is_too_slow_for_the_early_bytes_is_not_abandoned() {
 
 /// Sends an upload with the default `response_timeout`, while the uplink delivers nothing for `delay`. That is what TCP does while
 /// it resends a packet through a long queue. Returns the number of connections that the phone has opened meanwhile.
-pub async fn send_delayed_upload(delay: Duration, connect_timeout: Duration) -> usize {
+async fn send_delayed_upload(delay: Duration, connect_timeout: Duration) -> usize {
     let cluster = MockCluster::start(1);
     let (link, deployment) = cluster.start_link(LinkOptions::default()).await;
     let options = ConnectionOptions { connect_timeout, ..Default::default() };
@@ -122,6 +122,25 @@ async fn an_upload_that_the_link_delays_opens_no_second_connection() {
 #[tokio::test]
 async fn an_upload_outlasts_response_timeout_while_the_link_delays_its_ping() {
     assert_eq!(send_delayed_upload(Duration::from_secs(33), Duration::from_mins(5)).await, 0);
+}
+
+/// The handshake takes over a second, and far less than `connect_timeout`.
+#[tokio::test]
+async fn service_discovery_needs_one_connection_on_a_slow_link() {
+    let cluster = MockCluster::start(1);
+    let (link, deployment) =
+        cluster.start_link(LinkOptions { chunk_time: Duration::from_secs(32), is_proxy: false }).await;
+    let [mut leader, helper] = [Party::Leader, Party::Helper].map(|party| deployment.get_profile(party).clone());
+    leader.endpoints.push(link.url.replace("localhost", "127.0.0.1"));
+    let options = ConnectionOptions { connect_timeout: Duration::from_mins(5), ..Default::default() };
+    Connection::new(Deployment::new(leader, helper).unwrap(), options).unwrap().get_sealing_keys().await.unwrap();
+    assert_eq!(link.get_connection_count(), 1, "service discovery opens several connections on a slow link");
+}
+
+/// The phone has no measure of the link's queue before a ping has passed it, and a lost packet delays that ping.
+#[tokio::test]
+async fn an_upload_outlasts_a_retransmission_before_its_first_pong() {
+    send_delayed_upload(Duration::from_secs(14), ConnectionOptions::default().connect_timeout).await;
 }
 
 /// Returns the bytes that `call_count` calls send while every upload is refused after its body. The app restarts between some.
