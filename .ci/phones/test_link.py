@@ -7,8 +7,8 @@ from conftest import Cluster
 from link import DEAD_ADDRESS, SERVER_ADDRESS, Conditions
 
 # The two requests of a session at 2,000,000 rows.
-SESSION_BYTES = 213_000
-MAX_SESSION_BYTES = 215_000
+SESSION_BYTES = 189_000
+MAX_SESSION_BYTES = 191_000
 MAX_CALL_BYTES = 300_000
 FIXED_UPLOAD_DELAY = "--upload-delay-seconds=1.5"
 

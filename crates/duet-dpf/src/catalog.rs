@@ -4,16 +4,16 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::fetch::{Answer, SELECTION_BYTES};
+use crate::fetch::{Answer, SELECTION_WORDS};
 use crate::positions::LeafOrder;
 use crate::prg::{Nonce, Seed};
 use crate::proof::PROOF_BYTES;
 use crate::range::DEALT_BYTES;
 use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
-use crate::slots::{SLOT_COUNT, SlotHash};
-use crate::tree::{Arity, Shape};
-use crate::update::{PAYLOAD_BYTES, PayloadHash};
+use crate::slots::SlotHash;
+use crate::tree::{Arity, SENT_WORD_COUNT, Shape};
+use crate::update::{PayloadHash, locate_payloads};
 use crate::{Error, Party};
 
 /// The largest catalog. Its model takes 18 GB, and the error of the sparsity check is about 2^26 / 2^63.
@@ -59,8 +59,8 @@ impl Catalog {
 
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
-        let payload_bytes = (self.get_payload_hash().count_slots() - 2) * PAYLOAD_BYTES;
-        HEADER_BYTES + self.update_shape().count_packed_bytes() + size_of::<Nonce>() + payload_bytes
+        let payload_bytes = locate_payloads(self, 0).count_packed_bytes();
+        HEADER_BYTES + self.update_shape().count_packed_bytes(SENT_WORD_COUNT) + size_of::<Nonce>() + payload_bytes
     }
 
     /// Returns the size of the secret share of an update key for `party`.
@@ -73,13 +73,13 @@ impl Catalog {
 
     /// Returns the size of a fetch key's public share.
     pub fn fetch_public_bytes(&self) -> usize {
-        self.locate_shared_levels().end + SLOT_COUNT * SELECTION_BYTES
+        self.locate_shared_levels().end + SELECTION_WORDS.count_packed_bytes()
     }
 
     /// Returns the bytes of a public share that hold the levels of a [`SessionTree`](crate::SessionTree). They are
     /// the same in its fetch key and its update key, and follow the 16-byte nonce that identifies the tree.
     pub fn locate_shared_levels(&self) -> Range<usize> {
-        HEADER_BYTES..HEADER_BYTES + self.fetch_shape().count_packed_bytes()
+        HEADER_BYTES..HEADER_BYTES + self.fetch_shape().count_packed_bytes(SENT_WORD_COUNT)
     }
 
     /// Returns the size of either secret share of a fetch key.
@@ -89,7 +89,7 @@ impl Catalog {
 
     /// Returns the size of an answer to a fetch.
     pub fn fetch_answer_bytes(&self) -> usize {
-        Answer::BYTES
+        Answer::FOLDED_BYTES
     }
 
     pub(crate) fn slot_hash(&self) -> &SlotHash {

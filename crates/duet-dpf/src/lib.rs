@@ -36,6 +36,7 @@ pub mod bench;
 mod blocks;
 mod catalog;
 mod check;
+mod coding;
 mod error;
 mod fetch;
 mod field;

@@ -42,6 +42,7 @@ pub(crate) mod context {
     pub(crate) const TRANSFER_SEED: &str = "duet-dpf v3 transfer seed";
     pub(crate) const UPLOAD_SECRET: &str = "duet-dpf v3 upload secret";
     pub(crate) const ZERO_TAG: &str = "duet-dpf v3 zero tag";
+    pub(crate) const PARITY_MATRIX: &str = "duet-dpf v3 parity matrix";
     pub(crate) const ANSWER_SALT: &str = "duet-dpf v3 answer salt";
     pub(crate) const COMPARISON_KEY: &str = "duet-dpf v3 comparison key";
 }

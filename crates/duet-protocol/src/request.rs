@@ -307,7 +307,7 @@ impl Layout {
 
     fn new_version_2(catalog: &Catalog) -> Self {
         let [leader_bytes, helper_bytes] = [Party::Leader, Party::Helper].map(UpdateKey::count_version_2_secret_bytes);
-        Self::from_lengths(catalog.update_public_bytes(), leader_bytes, helper_bytes)
+        Self::from_lengths(UpdateKey::count_version_2_public_bytes(catalog), leader_bytes, helper_bytes)
     }
 
     fn new_legacy(catalog: &Catalog) -> Self {

@@ -147,7 +147,7 @@ async fn invalid_fetch_responses_yield_no_rows() {
         (Fault::StaleVersion, 1, "from version 0, expected at least 1"),
         (Fault::StaleHelper, 0, "the fetch answer failed verification"),
         (Fault::AlteredAnswer(Party::Leader, 0), 0, "the fetch answer failed verification"),
-        (Fault::AlteredAnswer(Party::Helper, 56_327), 0, "the fetch answer failed verification"),
+        (Fault::AlteredAnswer(Party::Helper, 48_647), 0, "the fetch answer failed verification"),
         (Fault::ForgedSignature, 0, "invalid signature on the block header"),
         (Fault::OversizedResponse, 0, "length limit exceeded"),
     ] {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::hint::black_box;
 
+use crate::coding::{PARITY_COUNT, Solver, WordList, fold_parity_words};
 use crate::error::check_length;
 use crate::field::multiply;
 use crate::prg::Block;
@@ -11,7 +12,7 @@ use crate::slots::{Placement, SLOT_COUNT};
 use crate::tree::find_placement;
 use crate::{Error, ServingRow};
 
-/// The parts of an answer's encoding.
+/// The parts of an answer as a scan computes it, and its shorter encoding.
 pub(crate) struct Answer;
 
 impl Answer {
@@ -19,6 +20,36 @@ impl Answer {
     pub(crate) const QUADS_OFFSET: usize = SLOT_COUNT * size_of::<RowRecord>();
     pub(crate) const TAG_OFFSET: usize = Self::QUADS_OFFSET + SLOT_COUNT * size_of::<QuadRecord>();
     pub(crate) const BYTES: usize = Self::TAG_OFFSET + size_of::<u64>();
+    pub(crate) const FOLDED_BYTES: usize = Self::BYTES - PARITY_COUNT * Self::TAG_OFFSET / SLOT_COUNT;
+    const SLOT_LISTS: [WordList; 2] = [
+        Self::locate_slots(0, size_of::<RowRecord>()),
+        Self::locate_slots(Self::QUADS_OFFSET, size_of::<QuadRecord>()),
+    ];
+
+    /// Returns the encoding of `answer`, in which the last slots of each kind are folded into the others.
+    pub(super) fn fold_slots(mut answer: Vec<u8>) -> Vec<u8> {
+        fold_parity_words(&mut answer, &Self::SLOT_LISTS);
+        for list in Self::SLOT_LISTS.iter().rev() {
+            answer.drain(list.offset + list.count_packed_bytes()..list.offset + list.count_bytes());
+        }
+        answer
+    }
+
+    /// Reverses [`Self::fold_slots`] for the XOR of both operators' answers, whose unused slots are zero.
+    fn unfold_slots(mut encoding: &[u8], solvers: &[Solver; 2]) -> Vec<u8> {
+        let mut answer = Vec::with_capacity(Self::BYTES);
+        for (list, solver) in Self::SLOT_LISTS.into_iter().zip(solvers) {
+            list.unpack_words(encoding, &mut answer);
+            solver.unfold_list(&mut answer, list);
+            encoding = &encoding[list.count_packed_bytes()..];
+        }
+        answer.extend_from_slice(encoding);
+        answer
+    }
+
+    const fn locate_slots(offset: usize, word_bytes: usize) -> WordList {
+        WordList { offset, word_count: SLOT_COUNT, word_bytes, coded_bytes: word_bytes }
+    }
 }
 
 /// The phone's secrets for one fetch: where each row is in the answer, and the keys of the answer's tag.
@@ -28,6 +59,8 @@ pub struct FetchDecoder {
     requested_slots: Vec<Option<usize>>,
     /// The requested rows and the padding, sorted by position.
     active_rows: Vec<ActiveRow>,
+    /// Those of the row slots and of the quad slots.
+    solvers: [Solver; 2],
 }
 
 #[derive(Clone)]
@@ -43,10 +76,9 @@ impl FetchDecoder {
     /// Each list of placements is sorted by index, and `leaf_states` has both parties' states at each of `leaves`.
     pub(super) fn new(
         requested_positions: &[u32],
-        rows: &[Placement],
-        quads: &[Placement],
-        leaves: &[Placement],
+        [rows, quads, leaves]: [&[Placement]; 3],
         leaf_states: &[[Block; 2]],
+        solvers: [Solver; 2],
     ) -> Self {
         let find_offset =
             |nodes: &[Placement], index: usize| nodes.partition_point(|node| (node.index as usize) < index);
@@ -60,6 +92,7 @@ impl FetchDecoder {
         Self {
             requested_slots: requested_positions.iter().map(find_slot).collect(),
             active_rows: rows.iter().map(describe_row).collect(),
+            solvers,
         }
     }
 
@@ -67,9 +100,10 @@ impl FetchDecoder {
     /// extracts the requested rows in order.
     ///
     /// Any change to `answer` gives [`Error::InvalidAnswer`], after the same work, whichever rows were requested.
-    /// A row is `None` if it had no slot assignment, which happens to fewer than one key in 2^38.
+    /// A row is `None` if it had no slot assignment, which happens to fewer than one key in 2^36.
     pub fn decode(&self, record_hash: &[u8; 32], answer: &[u8]) -> Result<Vec<Option<ServingRow>>, Error> {
-        check_length("fetch answer", answer, Answer::BYTES)?;
+        check_length("fetch answer", answer, Answer::FOLDED_BYTES)?;
+        let answer = Answer::unfold_slots(answer, &self.solvers);
         let records: Vec<RowRecord> = bytemuck::pod_collect_to_vec(&answer[..Answer::QUADS_OFFSET]);
         let quads: Vec<QuadRecord> = bytemuck::pod_collect_to_vec(&answer[Answer::QUADS_OFFSET..Answer::TAG_OFFSET]);
         let mut tag_residual: u64 = bytemuck::pod_read_unaligned(&answer[Answer::TAG_OFFSET..]);

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::{PoisonError, RwLock};
 
+use super::Answer;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{AnswerFetches, FetchScratch, GroupFormat, KeyKind, PackKeys, ScanPlan, WINDOW_ROWS};
 use crate::pool::Pool;
@@ -86,7 +87,7 @@ impl FetchEvaluator {
                 }
                 let rows = rows.start as usize..rows.end as usize;
                 let kernel = AnswerFetches { plan, format, groups, key_count, table, rows, scratch };
-                answers.extend(self.backend.run_kernel(kernel)?);
+                answers.extend(self.backend.run_kernel(kernel)?.into_iter().map(Answer::fold_slots));
             }
             Ok(answers)
         })

@@ -10,12 +10,13 @@ use rand::CryptoRng;
 pub(crate) use self::decoder::Answer;
 pub use self::decoder::FetchDecoder;
 pub use self::evaluator::{FETCH_RANGE_ROWS, FetchEvaluator};
+use crate::coding::{WordList, fill_parity_words};
 use crate::kernels::KeyParts;
 use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context, derive_round_keys};
 use crate::serving::{QUAD_ROWS, ROWS_PER_LEAF};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
-use crate::tree::list_positions;
+use crate::tree::{SENT_WORD_COUNT, list_positions};
 use crate::{Catalog, Error, KeyShares, Party, SessionTree};
 
 /// A leaf expands to a block with the bits of its rows, and a block that starts with those of its quads.
@@ -23,6 +24,8 @@ pub(crate) const SELECTION_BLOCKS: usize = 2;
 /// The bytes of those blocks that are used.
 pub(crate) const SELECTION_BYTES: usize = (ROWS_PER_LEAF + ROWS_PER_LEAF / QUAD_ROWS) * TABLE_COUNT / 8;
 const _: () = assert!(ROWS_PER_LEAF * TABLE_COUNT / 8 == BLOCK_BYTES);
+pub(crate) const SELECTION_WORDS: WordList =
+    WordList { offset: 0, word_count: SLOT_COUNT, word_bytes: SELECTION_BYTES, coded_bytes: BLOCK_BYTES };
 
 /// Generates the key that fetches `rows`, which may repeat, and the decoder of its answer.
 pub fn generate_fetch(
@@ -45,6 +48,7 @@ pub fn generate_session(
     let SessionTree { requested_positions, plan, nonce, roots, states, .. } = &tree;
     // Rows and quads have the same slots in the answer as their nodes have in the update key.
     let [leaves, _, quads, active_rows] = plan.levels.last_chunk().expect("an update key adds three levels");
+    let [leaf_solver, _, quad_solver, row_solver] = plan.solvers.last_chunk().expect("each level has a solver");
 
     let cipher = Cipher::derive(context::SELECTION_KEY, nonce);
     let expansions = cipher.expand_states(states.as_flattened(), SELECTION_BLOCKS);
@@ -57,9 +61,12 @@ pub fn generate_session(
         let blocks = [leader_rows ^ helper_rows ^ row_bits, leader_quads ^ helper_quads ^ quad_bits];
         words[leaf.slot()].copy_from_slice(&bytemuck::bytes_of(&blocks)[..SELECTION_BYTES]);
     }
-    let public_share = [&tree.public_share, words.as_flattened()].concat();
+    leaf_solver.solve_list(words.as_flattened_mut(), SELECTION_WORDS);
+    let mut public_share = tree.public_share.clone();
+    SELECTION_WORDS.pack_words(words.as_flattened(), &mut public_share);
 
-    let decoder = FetchDecoder::new(requested_positions, active_rows, quads, leaves, states);
+    let solvers = [row_solver.clone(), quad_solver.clone()];
+    let decoder = FetchDecoder::new(requested_positions, [active_rows, quads, leaves], states, solvers);
     let [leader_share, helper_share] = roots.map(Vec::from);
     Ok((KeyShares { public_share, leader_share, helper_share }, decoder, tree))
 }
@@ -83,8 +90,8 @@ pub struct FetchKey {
     party: Party,
     nonce: Nonce,
     root: Seed,
-    tree: Vec<u8>,
-    selection_words: Vec<u8>,
+    /// The selection words, and then the tree.
+    words: Vec<u8>,
 }
 
 impl FetchKey {
@@ -93,19 +100,24 @@ impl FetchKey {
         let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.fetch_public_bytes())?;
         let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
         let shape = catalog.fetch_shape();
-        let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes());
-        let mut tree = Vec::with_capacity(shape.encoded_bytes());
-        shape.unpack_tree(packed_tree, &mut tree);
-        Ok(Self { party, nonce: *nonce, root: *root, tree, selection_words: word_bytes.to_vec() })
+        let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes(SENT_WORD_COUNT));
+        let mut words = Vec::with_capacity(SELECTION_WORDS.count_bytes() + shape.encoded_bytes());
+        SELECTION_WORDS.unpack_words(word_bytes, &mut words);
+        let mut lists = shape.unpack_tree(packed_tree, SENT_WORD_COUNT, &mut words);
+        lists.push(SELECTION_WORDS);
+        fill_parity_words(&mut words, &lists)?;
+        Ok(Self { party, nonce: *nonce, root: *root, words })
     }
 
     /// Returns the key's root, nonce and correction words. For fault injection.
     pub fn get_word_bytes(&mut self) -> Vec<&mut [u8]> {
-        vec![&mut self.root, &mut self.nonce, &mut self.tree, &mut self.selection_words]
+        let (selection_words, tree) = self.words.split_at_mut(SELECTION_WORDS.count_bytes());
+        vec![&mut self.root, &mut self.nonce, tree, selection_words]
     }
 
     fn get_parts(&self) -> KeyParts<'_> {
-        let Self { party, nonce, root, tree, selection_words } = self;
+        let Self { party, nonce, root, words } = self;
+        let (selection_words, tree) = words.split_at(SELECTION_WORDS.count_bytes());
         let leaf_keys = derive_round_keys(context::SELECTION_KEY, nonce);
         KeyParts { party: *party, nonce, root, tree, leaf_keys, leaf_words: selection_words, is_version_2: false }
     }

@@ -11,6 +11,7 @@
 mod aes_floor;
 mod backends;
 mod fetch;
+mod matrix;
 mod polynomial;
 mod tree;
 mod update;
@@ -19,6 +20,7 @@ mod vector;
 pub(crate) use aes_floor::EncryptBlocks;
 pub use backends::Backend;
 pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
+pub(crate) use matrix::{AddProducts, Coefficients, Tile};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
 pub(crate) use update::{

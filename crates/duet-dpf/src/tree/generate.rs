@@ -8,6 +8,7 @@ use rand::{CryptoRng, RngExt, SeedableRng};
 
 use super::{Arity, LevelWords, TreePlan, expand_root};
 use crate::Catalog;
+use crate::coding::Solver;
 use crate::prg::{Block, CONTROL_MASK, Cipher, Nonce, Seed, context, get_control_bit};
 use crate::shares::encode_header;
 use crate::slots::{Placement, TABLE_COUNT};
@@ -85,7 +86,8 @@ impl SessionTree {
                 children = self.plan.payloads.iter().map(|leaf| Placement { table: leaf.table / 2, ..*leaf }).collect();
                 children.sort_unstable_by_key(|leaf| leaf.index);
             }
-            let (words, states) = generate_level(&cipher, arity, &levels[level], &self.states, &children, rng);
+            let parents = (&levels[level][..], &self.plan.solvers[level]);
+            let (words, states) = generate_level(&cipher, arity, parents, &self.states, &children, rng);
             words.pack_words(&mut self.public_share);
             (self.states, self.sibling_states) = states.into_iter().unzip();
         }
@@ -102,7 +104,7 @@ impl fmt::Debug for SessionTree {
 fn generate_level(
     cipher: &Cipher,
     arity: Arity,
-    parents: &[Placement],
+    (parents, solver): (&[Placement], &Solver),
     parent_states: &[StatePair],
     children: &[Placement],
     rng: &mut dyn CryptoRng,
@@ -127,6 +129,7 @@ fn generate_level(
         }
         balance_word(word, get_position(&family[0]));
     }
+    words.solve_free_words(solver);
     for word in words.blocks.chunks_exact_mut(child_count) {
         balance_word(word, child_count - 1);
     }

@@ -15,6 +15,7 @@ use std::ops::Range;
 
 pub use generate::SessionTree;
 pub(crate) use generate::StatePair;
+pub(crate) use packing::SENT_WORD_COUNT;
 pub(crate) use plan::{TreePlan, find_placement, list_positions};
 
 use crate::blocks::AlignedBlocks;

@@ -4,8 +4,9 @@ use std::collections::HashSet;
 
 use rand::{CryptoRng, RngExt};
 
+use crate::coding::Solver;
 use crate::slots::{Placement, assign_slots};
-use crate::update::assign_payloads;
+use crate::update::{assign_payloads, list_free_trees};
 use crate::{Catalog, Error, MAX_ROWS};
 
 /// The slots of a fetch key and of an update key with the same positions.
@@ -14,13 +15,17 @@ pub(crate) struct TreePlan {
     pub(crate) levels: Vec<Vec<Placement>>,
     /// The slots of the leaves' payloads, in the order in which they are solved.
     pub(crate) payloads: Vec<Placement>,
+    /// For each level, the solver of any list of words that its slots index.
+    pub(crate) solvers: Vec<Solver>,
+    pub(crate) payload_solver: Solver,
 }
 
 impl TreePlan {
     /// Pads `requested_positions` with random ones, and assigns all slots.
     ///
     /// The padding makes the phone's work independent of the number of requested rows. If a level has no
-    /// assignment, the positions below one of its nodes are dropped, padding in preference to requested ones.
+    /// assignment, the positions below one of its nodes are dropped, padding in preference to requested ones. If the
+    /// code has no solution, the last position is dropped.
     pub(crate) fn new(catalog: &Catalog, requested_positions: &[u32], rng: &mut dyn CryptoRng) -> Self {
         let padding = std::iter::repeat_with(|| rng.random_range(0..catalog.row_count()));
         let padded_count = MAX_ROWS.min(catalog.row_count() as usize);
@@ -50,7 +55,12 @@ impl TreePlan {
         let mut levels: Vec<_> =
             (0..catalog.update_shape().level_count()).rev().map(assign_level).collect::<Result<_, _>>()?;
         levels.reverse();
-        Ok(Self { levels, payloads })
+        let drop_last_position = || positions[..positions.len() - 1].to_vec();
+        let solvers = levels.iter().map(|nodes| Solver::from_used_slots(nodes.iter().map(Placement::slot)));
+        let solvers = solvers.collect::<Option<_>>().ok_or_else(drop_last_position)?;
+        let slot_count = catalog.get_payload_hash().count_slots();
+        let payload_solver = Solver::new(slot_count - 2, list_free_trees(&payloads, slot_count));
+        Ok(Self { levels, payloads, solvers, payload_solver: payload_solver.ok_or_else(drop_last_position)? })
     }
 }
 

@@ -31,6 +31,15 @@ pub(crate) fn assign_payloads(positions: &[u32], candidates: &[Candidates]) -> R
     Ok(placements)
 }
 
+/// Returns the slots of each tree that has neither the first nor the last slot, whose payloads are zero. Adding one value to
+/// all payloads of a tree changes no difference. The slots count from the second.
+pub(crate) fn list_free_trees(placements: &[Placement], slot_count: usize) -> impl Iterator<Item = Vec<usize>> {
+    let (mut roots, mut trees) = (Vec::from_iter(0..slot_count), vec![Vec::new(); slot_count]);
+    placements.iter().for_each(|leaf| roots[leaf.slot()] = roots[leaf.candidates.get_slot(leaf.table ^ 1)]);
+    (1..slot_count - 1).for_each(|slot| trees[roots[slot]].push(slot - 1));
+    trees.into_iter().take(slot_count - 1).skip(1).filter(|tree| !tree.is_empty())
+}
+
 /// A leaf, and the table of its own slot.
 type Owner = (usize, usize);
 

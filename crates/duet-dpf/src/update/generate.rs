@@ -7,21 +7,22 @@ use std::ops::{Add, BitXor};
 use bytemuck::Pod;
 use rand::{CryptoRng, RngExt};
 
-use super::LEAF_BLOCKS;
 use super::payload::{decode_expansion, encode_payload};
+use super::{LEAF_BLOCKS, locate_payloads};
+use crate::coding::{Solver, WordList};
 use crate::lane_pairs::pair_total;
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::{Proof, sum_sibling_products};
 use crate::range::deal_transfers;
 use crate::shares::HEADER_BYTES;
 use crate::slots::Placement;
-use crate::tree::{StatePair, find_placement, list_positions};
-use crate::{Catalog, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
+use crate::tree::{SENT_WORD_COUNT, StatePair, find_placement, list_positions};
+use crate::{Catalog, EMBEDDING_LANE_COUNT, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
 
 /// Generates the key that adds each value in `rows` to its row, with their checksums and what both checks need.
 ///
 /// Also returns the rows that the key omits because they have no slot assignment, which happens to fewer than
-/// one key in 2^38.
+/// one key in 2^36.
 pub fn generate_update(
     catalog: &Catalog,
     rows: &[(u32, Row)],
@@ -55,7 +56,8 @@ impl SessionTree {
 /// If `shares` is not an update key for `catalog`.
 pub fn corrupt_update(catalog: &Catalog, shares: &mut KeyShares, level: usize, rng: &mut impl CryptoRng) {
     let shape = catalog.update_shape();
-    rng.fill_bytes(&mut shares.public_share[HEADER_BYTES..][shape.locate_packed_words(level % shape.level_count())]);
+    let words = shape.locate_packed_words(level % shape.level_count(), SENT_WORD_COUNT);
+    rng.fill_bytes(&mut shares.public_share[HEADER_BYTES..][words]);
 }
 
 fn add_checksums(rows: &[(u32, Row)]) -> Vec<(u32, RowTotal)> {
@@ -91,9 +93,10 @@ fn build_update(
     let payload_states = Vec::from_iter(plan.payloads.iter().map(|leaf| *states_by_position[&leaf.index]));
     let values = plan.payloads.iter().map(|leaf| pair_total(*values.get(&leaf.index).copied().unwrap_or(&padding)));
     let slot_count = catalog.get_payload_hash().count_slots();
-    for payload in generate_payloads(&nonce, slot_count, &plan.payloads, &payload_states, values, rng) {
-        public_share.extend_from_slice(&encode_payload(&payload));
-    }
+    let slots = (slot_count, &plan.payload_solver);
+    let payloads = generate_payloads(&nonce, slots, &plan.payloads, &payload_states, values, rng);
+    let payloads = Vec::from_iter(payloads.map(|payload| encode_payload(&payload)));
+    locate_payloads(catalog, 0).pack_words(payloads.as_flattened(), &mut public_share);
 
     let differences: Vec<(u32, Block)> = leaves.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
     let sibling_products =
@@ -107,10 +110,10 @@ fn build_update(
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
 }
 
-/// Returns the payloads that are sent, such that the parties' shares of each of `leaves` differ by its value.
+/// Returns the payloads between the two that are zero, such that the parties' shares of each of `leaves` differ by its value.
 fn generate_payloads(
     nonce: &Nonce,
-    slot_count: usize,
+    (slot_count, solver): (usize, &Solver),
     leaves: &[Placement],
     states: &[StatePair],
     values: impl Iterator<Item = RowTotal>,
@@ -121,8 +124,10 @@ fn generate_payloads(
     let terms: Vec<[RowTotal; 3]> = (expansions.iter().zip(values))
         .map(|([leader, helper], value)| [decode_expansion(leader), decode_expansion(helper), value])
         .collect();
-    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), rng);
-    let checksums = solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], rng);
+    let end_pass = |bit: usize, payloads: &mut [_]| solve_plane(solver, bit / 8, payloads);
+    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), end_pass, rng);
+    let checksums =
+        solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], |_, _| {}, rng);
     let join_parts = |(lanes, [checksum]): ([Wrapping<i32>; LANE_COUNT], [Wrapping<u64>; 1])| RowTotal {
         lanes: lanes.map(|lane| lane.0),
         checksum: checksum.0,
@@ -130,17 +135,33 @@ fn generate_payloads(
     lanes.into_iter().zip(checksums).map(join_parts)
 }
 
+/// Solves the code for byte `plane` of lanes 0 to 63. Each of its 8 bits is a separate system, so a solved bit stays as it is.
+fn solve_plane(solver: &Solver, plane: usize, payloads: &mut [[Wrapping<i32>; LANE_COUNT]]) {
+    let read_plane = |lanes: &[Wrapping<i32>; _]| std::array::from_fn(|lane| (lanes[lane].0 >> (8 * plane)) as u8);
+    let (mut words, word_bytes): (Vec<[u8; EMBEDDING_LANE_COUNT]>, _) =
+        (payloads.iter().map(read_plane).collect(), EMBEDDING_LANE_COUNT);
+    let list = WordList { offset: 0, word_count: words.len(), word_bytes, coded_bytes: word_bytes };
+    solver.solve_list(words.as_flattened_mut(), list);
+    for (lanes, word) in payloads.iter_mut().zip(&words) {
+        for (lane, &byte) in lanes.iter_mut().zip(word) {
+            lane.0 = lane.0 & !(0xff << (8 * plane)) | i32::from(byte) << (8 * plane);
+        }
+    }
+}
+
 /// Solves `leader's share = helper's share + value` at every leaf, for the integers that `select` takes from a row.
 ///
 /// `terms` holds the leader's expansion, the helper's, and the value. A share is an expansion XOR the selected
 /// payloads, so the payloads that both parties apply do not cancel: they change the carries. But a carry depends only on
-/// lower bits. Each pass over the leaves therefore makes one more bit correct, and keeps the lower ones.
+/// lower bits. Each pass over the leaves therefore makes one more bit correct, and keeps the lower ones. `end_pass`
+/// receives that bit, and may change it and higher ones equally in all payloads of a tree.
 fn solve_payloads<T, const COUNT: usize>(
     slot_count: usize,
     leaves: &[Placement],
     states: &[StatePair],
     terms: &[[RowTotal; 3]],
     select: impl Fn(&RowTotal) -> [T; COUNT],
+    end_pass: impl Fn(usize, &mut [[T; COUNT]]),
     rng: &mut dyn CryptoRng,
 ) -> Vec<[T; COUNT]>
 where
@@ -149,7 +170,7 @@ where
     let terms: Vec<[[T; COUNT]; 3]> = terms.iter().map(|terms| terms.each_ref().map(&select)).collect();
     let mut payloads = vec![[T::zeroed(); COUNT]; slot_count];
     rng.fill_bytes(bytemuck::cast_slice_mut(&mut payloads[1..slot_count - 1]));
-    for _ in 0..8 * size_of::<T>() {
+    for bit in 0..8 * size_of::<T>() {
         for ((leaf, [_, helper_state]), [leader, helper, value]) in leaves.iter().zip(states).zip(&terms) {
             let [choice, factor] = [0, 1].map(|bit| usize::from(helper_state & get_control_bit(bit) != 0));
             let get_slot = |table: usize| leaf.candidates.get_slot(table);
@@ -166,6 +187,7 @@ where
             }
             payloads[leaf.slot()] = payload;
         }
+        end_pass(bit, &mut payloads[1..slot_count - 1]);
     }
     payloads[1..slot_count - 1].to_vec()
 }

@@ -3,16 +3,20 @@
 use std::fmt;
 use std::ops::Range;
 
+use super::locate_payloads;
+use crate::coding::fill_parity_words;
 use crate::kernels::KeyParts;
 use crate::memory_checksum::sum_words;
 use crate::prg::{Nonce, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
-use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
+use crate::shares::{FORMAT_VERSION, HEADER_BYTES, decode_header, decode_root};
+use crate::slots::SLOT_COUNT;
+use crate::tree::SENT_WORD_COUNT;
 use crate::{Catalog, Error, Party};
 
 const PAYLOADS_OFFSET: usize = size_of::<Seed>() + size_of::<Nonce>();
 
-/// Its keys have no oblivious transfers, and only the low half of lane 66 in their head block.
+/// Its keys send all words, and have no oblivious transfers and only the low half of lane 66 in their head block.
 const PREVIOUS_VERSION: u8 = 2;
 
 /// One operator's validated update key. Its words stay encoded, because the kernels interleave several keys.
@@ -50,24 +54,40 @@ impl UpdateKey {
         public_share: &[u8],
         secret_share: &[u8],
     ) -> Result<Self, Error> {
-        let (nonce, body) = decode_header(version, public_share, catalog.update_public_bytes())?;
-        let secret_bytes = match version {
-            PREVIOUS_VERSION => Self::count_version_2_secret_bytes(party),
-            _ => catalog.update_secret_bytes(party),
+        let (public_bytes, secret_bytes, sent_count) = match version {
+            PREVIOUS_VERSION => {
+                (Self::count_version_2_public_bytes(catalog), Self::count_version_2_secret_bytes(party), SLOT_COUNT)
+            }
+            _ => (catalog.update_public_bytes(), catalog.update_secret_bytes(party), SENT_WORD_COUNT),
         };
+        let (nonce, body) = decode_header(version, public_share, public_bytes)?;
         let (root, correlations) = decode_root(secret_share, secret_bytes)?;
-        let shape = catalog.update_shape();
-        let (leaf_nonce, payloads) = body[shape.count_packed_bytes()..].split_at(size_of::<Nonce>());
-        let tree_offset = PAYLOADS_OFFSET + payloads.len();
+        let (shape, payload_list) = (catalog.update_shape(), locate_payloads(catalog, PAYLOADS_OFFSET));
+        let (leaf_nonce, payloads) = body[shape.count_packed_bytes(sent_count)..].split_at(size_of::<Nonce>());
+        let tree_offset = PAYLOADS_OFFSET + payload_list.count_bytes();
         let tree_range = tree_offset..tree_offset + shape.encoded_bytes();
         let mut bytes = Vec::with_capacity(tree_range.end + leaf_nonce.len() + correlations.len());
-        [root, nonce, payloads].iter().for_each(|part| bytes.extend_from_slice(part));
-        shape.unpack_tree(body, &mut bytes);
+        [root, nonce].iter().for_each(|part| bytes.extend_from_slice(*part));
+        match version {
+            PREVIOUS_VERSION => bytes.extend_from_slice(payloads),
+            _ => payload_list.unpack_words(payloads, &mut bytes),
+        }
+        let levels = shape.unpack_tree(body, sent_count, &mut bytes);
+        if version != PREVIOUS_VERSION {
+            fill_parity_words(&mut bytes, &[payload_list])?;
+            fill_parity_words(&mut bytes, &levels)?;
+        }
         [leaf_nonce, correlations].iter().for_each(|part| bytes.extend_from_slice(part));
         Ok(Self { party, version, checksum: sum_words(&bytes), bytes, tree_range })
     }
 
-    /// Returns the size of the secret share of `party` in format version 2. The public share has today's size.
+    /// Returns the size of the public share in format version 2.
+    pub fn count_version_2_public_bytes(catalog: &Catalog) -> usize {
+        let tree_bytes = catalog.update_shape().count_packed_bytes(SLOT_COUNT);
+        HEADER_BYTES + tree_bytes + size_of::<Nonce>() + locate_payloads(catalog, 0).count_bytes()
+    }
+
+    /// Returns the size of the secret share of `party` in format version 2.
     pub fn count_version_2_secret_bytes(party: Party) -> usize {
         size_of::<Seed>() + if party == Party::Leader { PROOF_BYTES } else { 0 }
     }

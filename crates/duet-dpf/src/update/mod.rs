@@ -14,11 +14,13 @@ mod verify;
 
 pub use accumulator::Accumulator;
 pub use evaluator::Evaluator;
-pub(crate) use forests::{GRAPH_COUNT, assign_payloads};
+pub(crate) use forests::{GRAPH_COUNT, assign_payloads, list_free_trees};
 pub use generate::{corrupt_update, generate_update, generate_update_from_totals};
 pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;
-pub(crate) use payload::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK};
+pub(crate) use payload::{
+    HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK, locate_payloads,
+};
 pub(crate) use payload_slots::PayloadHash;
 pub use verify::verify_update;

@@ -1,7 +1,8 @@
 //! The order of the bytes in the expansion of a leaf, in which a narrow share needs only some of the blocks.
 
+use crate::coding::WordList;
 use crate::prg::{BLOCK_BYTES, Block};
-use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, RowTotal};
+use crate::{Catalog, EMBEDDING_LANE_COUNT, LANE_COUNT, RowTotal};
 
 /// Blocks that hold one byte of each of lanes 0 to 63. An expansion starts with 4 such planes, least significant first.
 pub(crate) const PLANE_BLOCKS: usize = EMBEDDING_LANE_COUNT / BLOCK_BYTES;
@@ -32,6 +33,12 @@ const LANE_OFFSETS: [[usize; 4]; LANE_COUNT] = {
     }
     offsets
 };
+
+/// Returns the list of the payloads, without the two that are zero. The code covers their planes.
+pub(crate) fn locate_payloads(catalog: &Catalog, offset: usize) -> WordList {
+    let word_count = catalog.get_payload_hash().count_slots() - 2;
+    WordList { offset, word_count, word_bytes: PAYLOAD_BYTES, coded_bytes: CHECKSUM_OFFSET }
+}
 
 /// Returns the lanes and the checksum that `expansion` holds.
 pub(super) fn decode_expansion(expansion: &[Block; LEAF_BLOCKS]) -> RowTotal {

@@ -13,10 +13,10 @@ use crate::support::{Fixture, PARTIES, create_accumulator};
 #[test]
 fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
-    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (187_305, 55_537));
-    assert_eq!(catalog.locate_shared_levels(), 17..48_497);
+    assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (164_265, 49_393));
+    assert_eq!(catalog.locate_shared_levels(), 17..43_121);
     assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7352, 9616]);
-    assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 56_328));
+    assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 48_648));
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn invalid_requests_are_errors() {
     let decoder = generate_fetch(&catalog, &[1], &mut rng).unwrap().1;
     assert_eq!(
         decoder.decode(&[0; 32], &[0; 3]).unwrap_err().to_string(),
-        "the fetch answer has 3 bytes, expected 56328"
+        "the fetch answer has 3 bytes, expected 48648"
     );
 }
 
@@ -135,6 +135,6 @@ fn debug_output_holds_no_secret() {
     );
     assert_eq!(
         format!("{shares:?} {decoder:?} {key:?} {tree:?}"),
-        "KeyShares { public_bytes: 7073, .. } FetchDecoder { .. } FetchKey { .. } SessionTree { .. }"
+        "KeyShares { public_bytes: 6305, .. } FetchDecoder { .. } FetchKey { .. } SessionTree { .. }"
     );
 }

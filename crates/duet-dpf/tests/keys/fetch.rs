@@ -13,7 +13,7 @@ use crate::support::{Fixture, PARTIES};
 const ROW_COUNTS: [u32; 21] =
     [1, 2, 3, 4, 5, 31, 32, 33, 299, 300, 301, 1023, 1024, 1025, 8191, 8192, 8193, 32_767, 32_768, 32_769, 45_057];
 const RECORD_HASH: [u8; 32] = [7; 32];
-const ROW_SLOTS_BYTES: usize = 352 * 96;
+const ROW_SLOTS_BYTES: usize = 304 * 96;
 
 /// A table of random rows, from which both parties answer.
 pub struct Operators {

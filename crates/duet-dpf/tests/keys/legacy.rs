@@ -87,6 +87,8 @@ fn keys_of_versions_2_and_3_share_a_pass_on_every_backend() {
     for (version, party) in [2, 3, 3, 2, 3, 2, 2].into_iter().zip(PARTIES.repeat(4)) {
         let mut shares = fixture.generate_random_update();
         if version == 2 {
+            shares.public_share.resize(UpdateKey::count_version_2_public_bytes(&fixture.catalog), 0);
+            fixture.rng.fill_bytes(&mut shares.public_share);
             shares.public_share[0] = version;
             shares.helper_share.truncate(UpdateKey::count_version_2_secret_bytes(Party::Helper));
         }

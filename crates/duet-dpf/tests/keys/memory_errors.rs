@@ -7,6 +7,7 @@ use duet_dpf::{
 use rand::RngExt;
 
 use crate::range::{LIMITS, decide_verdict, start_checks};
+use crate::reference::SENT_PAYLOAD_BYTES;
 use crate::support::{Fixture, PARTIES, create_accumulator};
 
 #[test]
@@ -36,7 +37,7 @@ fn the_phone_accepts_its_own_keys_and_no_other_rows() {
 fn a_memory_error_on_the_phone_does_not_show_its_rows() {
     let mut fixture = Fixture::new(5000);
     let (mut shares, rows) = generate_honest_update(&mut fixture);
-    shares.public_share.rchunks_mut(280).take(353).for_each(|payload| payload[0] ^= 4);
+    list_sent_payloads(&mut shares).for_each(|payload| payload[0] ^= 4);
     assert_eq!(verify_update(&fixture.catalog, &shares, &rows), Err(Error::DamagedKey));
 }
 
@@ -116,12 +117,16 @@ fn the_answers_before_and_after_an_error_in_the_leaders_arithmetic_share_no_pad(
     let (evaluator, (mut shares, _)) = (fixture.build_fastest_evaluator(), generate_honest_update(&mut fixture));
     let challenge = RangeChallenge::new(&fixture.catalog, &[1; 32], Some(LIMITS), &CheckedRows::All);
     let [leader, helper] = start_checks(&mut fixture, &evaluator, &challenge, &shares);
-    shares.public_share.rchunks_mut(280).take(20).for_each(|payload| payload[271] ^= 4);
+    list_sent_payloads(&mut shares).take(20).for_each(|payload| payload[271] ^= 4);
     let [faulty_leader, _] = start_checks(&mut fixture, &evaluator, &challenge, &shares);
     let [first, second] = [leader, faulty_leader]
         .map(|state| borsh::to_vec(&state.answer_choices(&helper.create_choices()).unwrap()).unwrap());
     let equal_word_count = first.chunks(4).zip(second.chunks(4)).filter(|(first, second)| first == second).count();
     assert_eq!(equal_word_count, 1, "only the length may be equal");
+}
+
+fn list_sent_payloads(shares: &mut KeyShares) -> impl Iterator<Item = &mut [u8]> {
+    shares.public_share.last_chunk_mut::<SENT_PAYLOAD_BYTES>().unwrap().chunks_mut(280).take(305)
 }
 
 fn generate_honest_update(fixture: &mut Fixture) -> (KeyShares, Vec<(u32, Row)>) {

@@ -4,6 +4,7 @@ use duet_dpf::{Error, LANE_COUNT, Row, RowTotal, generate_session};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
+use crate::reference::SENT_PAYLOAD_BYTES;
 use crate::reference::derive_proof_share;
 use crate::support::Fixture;
 
@@ -44,7 +45,7 @@ fn copies_of_a_tree_get_the_same_lower_levels_and_other_masks() {
         let tree = generate_session(&catalog, &[1], &mut ChaCha8Rng::seed_from_u64(1)).unwrap().2;
         tree.generate_update(&[], &mut rng).unwrap().0
     });
-    let tree_end = catalog.update_public_bytes() - 353 * 280 - 16;
+    let tree_end = catalog.update_public_bytes() - SENT_PAYLOAD_BYTES - 16;
     assert!(first.public_share[..tree_end] == second.public_share[..tree_end]);
     let [first_mask, second_mask] =
         [first, second].map(|shares| derive_proof_share(&shares.public_share, &shares.helper_share));

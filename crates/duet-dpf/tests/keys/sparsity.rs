@@ -3,6 +3,7 @@
 use duet_dpf::{KeyShares, LANE_COUNT, Party, RowTotal, corrupt_update};
 use rand::RngExt;
 
+use crate::reference::SENT_PAYLOAD_BYTES;
 use crate::reference::{derive_proof_share, multiply, xor_bytes};
 use crate::support::{Fixture, PARTIES};
 
@@ -32,7 +33,7 @@ fn a_bit_flip_in_the_tree_fails_exactly_if_it_changes_a_difference_or_a_sibling_
     let mut rejected_count = 0;
     for _ in 0..100 {
         let mut shares = valid_shares.clone();
-        let offset = fixture.rng.random_range(1..shares.public_share.len() - 353 * 280 - 16);
+        let offset = fixture.rng.random_range(1..shares.public_share.len() - SENT_PAYLOAD_BYTES - 16);
         shares.public_share[offset] ^= 1 << fixture.rng.random_range(0..8);
         let is_unchanged =
             (list_differences(&fixture, &shares), sum_sibling_products(&fixture, &shares)) == valid_terms;
@@ -77,7 +78,7 @@ fn the_limit_is_304_rows() {
 fn arbitrary_payloads_change_only_the_proven_rows() {
     let mut fixture = Fixture::new(5000);
     let (evaluator, (mut shares, _)) = (fixture.build_fastest_evaluator(), fixture.generate_update(&[]));
-    let payload_offset = shares.public_share.len() - 353 * 280;
+    let payload_offset = shares.public_share.len() - SENT_PAYLOAD_BYTES;
     fixture.rng.fill(&mut shares.public_share[payload_offset..]);
     assert!(fixture.run_check(&evaluator, &shares));
     let table = fixture.reconstruct_update(&evaluator, &shares);

@@ -105,14 +105,11 @@ fn compute_results(update: &KeyShares, fetch: &KeyShares) -> Value {
     let rows = ROWS.map(|row| {
         let reference = Reference::new(ROW_COUNT, &SLOT_SEED);
         let position = reference.get_position(row as usize);
-        let slots = reference.list_update_slots(1, position);
-        let holds_row = |slot: &usize| answer[slot * 96..].starts_with(bytemuck::bytes_of(&model[row as usize]));
         json!({
             "row": row,
             "position": position,
             "payload_slots": reference.list_payload_slots(position),
-            "candidate_slots": slots,
-            "answer_slot": slots.into_iter().find(holds_row).unwrap(),
+            "candidate_slots": reference.list_update_slots(1, position),
         })
     });
     let check_output = leader_check.finish(&helper_check.opening());

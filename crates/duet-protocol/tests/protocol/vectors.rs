@@ -82,11 +82,9 @@ fn committed_vectors_match() {
     let opening_key = derive_opening_key(&fetch, Party::Helper);
     let secret = fetch.open_fetch(deployment.get_catalog(), Party::Helper, &opening_key).unwrap().1.unwrap();
     let response: FetchResponse = decode(&read_vector("fetch-response.bin")).unwrap();
-    let answer = secret.unmask_answer(response.version.verify(&deployment).unwrap(), &response.answer);
-    for index in FETCHED_ROWS {
-        let expected = create_serving_row(index);
-        assert!(answer.chunks(96).any(|slot| slot.starts_with(bytemuck::bytes_of(&expected))), "row {index}");
-    }
+    // The slots are those of the key that the seed generates.
+    let rows = response.open(&deployment, &secret, &fixture.seal_fetch(SEED).2, Version(0)).unwrap();
+    assert_eq!(rows, FETCHED_ROWS.map(|index| Some(create_serving_row(index))));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! P0: an operator that marks one phone's rows could find them in the round's sum, so no phone may accept a mark.
 
-use duet_dpf::{FetchDecoder, ServingRow, generate_fetch, serve_row};
+use duet_dpf::{FetchDecoder, generate_fetch, serve_row};
 use duet_protocol::http::FETCH_PATH;
 use duet_protocol::{Error, FetchResponse, MaskSecret, Party, Request, Version, decode};
 
@@ -14,7 +14,7 @@ const MARK_OFFSET: usize = 68;
 const MARK: u8 = 0x55;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_mark_reaches_a_phone_that_checks_only_the_version_and_is_now_rejected() {
+async fn a_mark_in_every_row_slot_is_rejected() {
     let cluster = TestCluster::start(2, |_| {}).await;
     let deployment = cluster.nodes.get_deployment();
     let model = cluster.download_model(Party::Leader, Version(0)).await;
@@ -25,19 +25,8 @@ async fn a_mark_reaches_a_phone_that_checks_only_the_version_and_is_now_rejected
     // Answers and masks are XORed, so a change by either operator has this same effect on the response.
     let mut marked = response.clone();
     let mut bytes = marked.answer.bytes.to_vec();
-    bytes.chunks_mut(ROW_SLOT_BYTES).take(352).for_each(|slot| slot[MARK_OFFSET] ^= MARK);
+    bytes.chunks_mut(ROW_SLOT_BYTES).take(304).for_each(|slot| slot[MARK_OFFSET] ^= MARK);
     marked.answer.bytes = bytes.into();
-
-    // Up to 0.2.2 a phone verified the version, removed the mask, and read its rows from their slots.
-    let read_slots = |response: &FetchResponse| -> Vec<ServingRow> {
-        let answer = secret.unmask_answer(response.version.verify(deployment).unwrap(), &response.answer);
-        answer.chunks(ROW_SLOT_BYTES).take(352).map(|slot| bytemuck::pod_read_unaligned(&slot[..80])).collect()
-    };
-    let (slots, marked_slots) = (read_slots(&response), read_slots(&marked));
-    for row in rows {
-        let slot = slots.iter().position(|slot| Some(*slot) == row).unwrap();
-        assert_eq!(marked_slots[slot].decode()[65], i32::from(MARK));
-    }
 
     let result = marked.open(deployment, &secret, &decoder, Version(0));
     assert!(matches!(result, Err(Error::Answer(duet_dpf::Error::InvalidAnswer))), "{result:?}");

@@ -2,6 +2,7 @@
 
 use duet_dpf::Party;
 
+use super::code::{fold_slots, read_words};
 use super::{Reference, derive_cipher, expand_state, multiply, read_block, select_slots, xor_bytes};
 
 /// Serving rows by position, padded to whole leaves, and the hashes at each height above them.
@@ -41,12 +42,13 @@ impl Reference {
         let list_slots = |leaves_per_node, node| self.list_update_slots(32 * leaves_per_node, node);
         let leaves = Self::expand_tree(party, public_share, secret_share, leaf_count, &[], list_slots);
         let cipher = derive_cipher("v2 selection key", &public_share[1..17]);
-        assert_eq!(leaves.words.len(), 352 * 20);
+        let (words, rest) = read_words(leaves.words, 352, 20, 16);
+        assert!(rest.is_empty());
         let (mut rows, mut quads, mut tag) = (vec![0; 352 * 96], vec![0; 352 * 64], 0);
         for (leaf, &state) in leaves.states.iter().enumerate() {
             let mut bits = [0, 1].map(|index| expand_state(&cipher, state, index).to_le_bytes()).concat();
             select_slots(list_slots(1, leaf), state)
-                .for_each(|slot| xor_bytes(&mut bits[..20], &leaves.words[20 * slot..][..20]));
+                .for_each(|slot| xor_bytes(&mut bits[..20], &words[20 * slot..][..20]));
             let list_selected_slots = |record_rows: usize, row: usize, first_bit: usize| {
                 let slots = (first_bit..).zip(self.list_update_slots(record_rows, row / record_rows));
                 slots.filter(|(bit, _)| bits[bit / 8] >> (bit % 8) & 1 == 1).map(|(_, slot)| slot)
@@ -68,6 +70,6 @@ impl Reference {
             let root = table.hashes[5][leaf];
             tag ^= multiply(state as u64, root as u64) ^ multiply((state >> 64) as u64, (root >> 64) as u64);
         }
-        [&rows, &quads, &tag.to_le_bytes()[..]].concat()
+        [&fold_slots(&rows), &fold_slots(&quads), &tag.to_le_bytes()[..]].concat()
     }
 }

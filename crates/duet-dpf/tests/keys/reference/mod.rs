@@ -1,5 +1,6 @@
 //! A plain evaluator that follows the documents and shares no code with the library. It is not constant time.
 
+mod code;
 mod fetch;
 mod range;
 mod update;
@@ -9,7 +10,7 @@ use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use duet_dpf::Party;
 
 pub use self::fetch::MerkleTable;
-pub use self::update::{derive_proof_share, finish_check};
+pub use self::update::{SENT_PAYLOAD_BYTES, derive_proof_share, finish_check};
 
 const CONTROL_BITS: [u128; 4] = [1 << 31, 1 << 63, 1 << 95, 1 << 127];
 const CONTROL_MASK: u128 = CONTROL_BITS[0] | CONTROL_BITS[1] | CONTROL_BITS[2] | CONTROL_BITS[3];
@@ -137,7 +138,10 @@ fn read_level(version: u8, arity: usize, bytes: &[u8]) -> (Vec<Vec<u8>>, &[u8]) 
         let (words, rest) = bytes.split_at(352 * (correction_bytes + 1));
         return (words.chunks(correction_bytes + 1).map(Vec::from).collect(), rest);
     }
-    let (corrections, rest) = bytes.split_at(352 * correction_bytes);
+    let (corrections, rest) = match version {
+        2 => (bytes[..352 * correction_bytes].to_vec(), &bytes[352 * correction_bytes..]),
+        _ => code::read_words(bytes, 352, correction_bytes, correction_bytes),
+    };
     let controls = rest[..176].iter().flat_map(|byte| [byte & 15, byte >> 4]);
     let words = corrections.chunks(correction_bytes).zip(controls).map(|(word, control)| [word, &[control]].concat());
     (words.collect(), &rest[176..])

@@ -4,7 +4,7 @@ use aes::Aes128;
 use aes::cipher::KeyInit;
 use duet_dpf::{CheckedRows, Party, RangeLimits, RowTotal};
 
-use super::{Reference, derive_bytes, derive_cipher, encrypt};
+use super::{Reference, SENT_PAYLOAD_BYTES, derive_bytes, derive_cipher, encrypt};
 
 const PROJECTION_COUNT: usize = 1200;
 
@@ -84,7 +84,7 @@ impl Reference {
             ((u64::from(value as u32) * modulus) >> 32, modulus)
         };
 
-        let leaf_nonce = &public_share[public_share.len() - 353 * 280 - 16..][..16];
+        let leaf_nonce = &public_share[public_share.len() - SENT_PAYLOAD_BYTES - 16..][..16];
         let upload_secret = derive_bytes("v3 upload secret", &[&seed, leaf_nonce].concat(), 32);
         let zero_sums = scalars[3..].concat().concat().into_iter().flat_map(|sum| (sum as u32).to_le_bytes());
         let zero_tag = derive_bytes("v3 zero tag", &[upload_secret.clone(), zero_sums.collect()].concat(), 4);

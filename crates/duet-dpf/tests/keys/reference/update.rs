@@ -2,7 +2,11 @@
 
 use duet_dpf::{Party, Row, RowTotal};
 
+use super::code::read_words;
 use super::{Leaves, Reference, derive_bytes, derive_cipher, encrypt, expand_state, multiply, select_slots, xor_bytes};
+
+/// Of format version 3, up to 57,243,648 rows.
+pub const SENT_PAYLOAD_BYTES: usize = 305 * 280 + 48 * 24;
 
 impl Reference {
     pub fn get_position(&self, row: usize) -> usize {
@@ -77,8 +81,9 @@ impl Reference {
     pub fn evaluate_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<RowTotal> {
         let leaves = self.expand_update_tree(party, public_share, secret_share);
         let (leaf_nonce, payloads) = leaves.words.split_at(16);
-        assert_eq!(payloads.len(), 353 * 280);
-        let payloads = [&[0; 280], payloads, &[0; 280]].concat();
+        assert_eq!(payloads.len(), if public_share[0] == 2 { 353 * 280 } else { SENT_PAYLOAD_BYTES });
+        let payloads = if public_share[0] == 2 { payloads.to_vec() } else { read_words(payloads, 353, 280, 256).0 };
+        let payloads = [&[0; 280], &payloads[..], &[0; 280]].concat();
         let cipher = derive_cipher("v1 leaf key", leaf_nonce);
         let evaluate_row = |row: usize| {
             let position = self.get_position(row);
@@ -176,7 +181,7 @@ impl Reference {
 
 /// Returns the helper's proof share.
 pub fn derive_proof_share(public_share: &[u8], secret_share: &[u8]) -> Vec<u8> {
-    let leaf_nonce = &public_share[public_share.len() - 353 * 280 - 16..][..16];
+    let leaf_nonce = &public_share[public_share.len() - SENT_PAYLOAD_BYTES - 16..][..16];
     derive_bytes("v1 proof share", &[leaf_nonce, &secret_share[..16]].concat(), 7336)
 }
 
