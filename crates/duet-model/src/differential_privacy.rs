@@ -1,7 +1,8 @@
 //! The sensitivity bound and the privacy accounting of the differential-privacy mode.
 //!
-//! An update has three groups of lanes: embeddings, biases and counts. The phone bounds the Euclidean norm of
-//! each group over all its rows, and each operator adds noise of `sqrt(3) * noise_multiplier` times that bound.
+//! An update has three groups of lanes: embeddings, biases and counts. Each group has a sensitivity, and each operator adds
+//! noise of `sqrt(3) * noise_multiplier` times that. The phone divides each group's Euclidean norm over all its rows by the
+//! sensitivity, and keeps the sum of the three squares within 3.
 //! One session therefore satisfies `1 / (2 * noise_multiplier^2)`-concentrated differential privacy (zCDP).
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,7 @@ use crate::{DIMENSION, Error, MAX_RATING_COUNT, MAX_UNIT};
 
 /// The unit of the rows in this mode.
 const UNIT: f32 = MAX_UNIT as f32;
-/// The largest norm, in lane units, of an update's embedding lanes, of its bias lanes and of its count lanes.
+/// The sensitivity, in lane units, of an update's embedding lanes, of its bias lanes and of its count lanes.
 pub(crate) const SENSITIVITIES: [f32; 3] = [10.0 * UNIT, 4.0 * UNIT, COUNT_SENSITIVITY];
 /// An update adds at most 1 to the count of each of its rows.
 const COUNT_SENSITIVITY: f32 = 17.33;
@@ -29,7 +30,7 @@ pub(crate) const MAX_STATISTICAL_DISTANCE: f64 = 1.0 / (1_u128 << 105) as f64;
 pub(crate) const MAX_RELATIVE_DEFICIT: f64 = 1.0 / (1_u128 << 88) as f64;
 /// After a whole run, noise alone gives a decoded embedding component, or a bias, this standard deviation.
 const DECODED_EMBEDDING_NOISE: f32 = 0.04;
-const DECODED_BIAS_NOISE: f32 = 0.2;
+pub(crate) const DECODED_BIAS_NOISE: f32 = 0.2;
 
 /// Parameters of the differential-privacy mode.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -76,10 +77,14 @@ impl NoiseSettings {
     /// Returns the weights, in raters, that are added to the divisors of an embedding and of a bias, so that a
     /// row with nothing but noise decodes to nearly zero. They are proportional to the noise of a whole run.
     pub(crate) fn compute_priors(&self, rounds_per_epoch: u32) -> (f32, f32) {
-        let draw_count = 2.0 * f64::from(self.max_session_count) * f64::from(rounds_per_epoch);
-        let [embedding, bias, _] =
-            self.compute_deviations().map(|deviation| (deviation * draw_count.sqrt()) as f32 / UNIT);
+        let [embedding, bias, _] = self.compute_total_deviations(rounds_per_epoch).map(|total| total as f32 / UNIT);
         (embedding / DECODED_EMBEDDING_NOISE, bias / DECODED_BIAS_NOISE)
+    }
+
+    /// Returns the standard deviations of both operators' noise in a whole run, which has `max_session_count` epochs.
+    pub(crate) fn compute_total_deviations(&self, rounds_per_epoch: u32) -> [f64; 3] {
+        let draw_count = 2.0 * f64::from(self.max_session_count) * f64::from(rounds_per_epoch);
+        self.compute_deviations().map(|deviation| deviation * draw_count.sqrt())
     }
 }
 

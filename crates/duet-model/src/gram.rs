@@ -9,6 +9,7 @@ use crate::linear::{Cholesky, Vector};
 use crate::mark::awaits_reversal;
 use crate::ranking_row::RankedTrack;
 use crate::row::{DIMENSION, MAX_RATER_COUNT, Row};
+use crate::settings::Settings;
 
 /// The number of entries on and below the diagonal.
 const ENTRY_COUNT: usize = DIMENSION * (DIMENSION + 1) / 2;
@@ -52,12 +53,12 @@ pub(crate) struct Whitening(Cholesky);
 
 impl GramSums {
     /// Sums the served `rows`. Those that await a reversal count as zeros.
-    pub fn from_rows(rows: impl IntoIterator<Item = Row>) -> Self {
+    pub fn from_rows(settings: &Settings, rows: impl IntoIterator<Item = Row>) -> Self {
         let (mut sums, mut rows) = (Self::default(), rows.into_iter().filter(|row| !awaits_reversal(row)).peekable());
         while rows.peek().is_some() {
             let mut columns = [[0_i16; BLOCK_ROW_COUNT]; DIMENSION];
             for (offset, row) in rows.by_ref().take(BLOCK_ROW_COUNT).enumerate() {
-                let track = RankedTrack::decode(&row);
+                let track = RankedTrack::decode(settings, &row);
                 for (column, value) in columns.iter_mut().zip(track.embedding) {
                     column[offset] = (EMBEDDING_SCALE * value + 0.5_f32.copysign(value)) as i16;
                 }

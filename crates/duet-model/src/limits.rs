@@ -33,8 +33,8 @@ impl UploadLimits {
         let max_lane = get_max_increment(unit).cast_unsigned();
         let (max_embedding_norm, max_embedding_lane) = match settings.rule {
             Rule::AppSupplied => return None,
+            _ if settings.noise.is_some() => (SENSITIVITIES[0] as u32, max_lane),
             Rule::Ranking => (DIMENSION.isqrt() as u32, 1),
-            Rule::BuiltIn if settings.noise.is_some() => (SENSITIVITIES[0] as u32, max_lane),
             Rule::BuiltIn => {
                 let unit_count =
                     if settings.rounds_per_epoch == 1 { SINGLE_ROUND_MAX_NORM_UNITS } else { MAX_NORM_UNITS };
@@ -84,6 +84,7 @@ mod tests {
             (Settings { unit: 1, ..Settings::default() }, [9, 3, 3, 1]),
             (Settings::create_with_max_unit(), [513, 255, 255, 1]),
             (Settings { rule: Rule::Ranking, ..Settings::default() }, [8, 1, 31, 1]),
+            (Settings { noise: noise.clone(), rule: Rule::Ranking, ..Settings::default() }, [640, 255, 255, 0]),
             (Settings { noise, ..Settings::default() }, [640, 255, 255, 0]),
         ] {
             let limits = UploadLimits::from_settings(&settings).unwrap();

@@ -36,7 +36,7 @@ impl Predictor {
         rows.dedup_by_key(|(index, _)| *index);
         let row_indices = rows.iter().map(|(index, _)| *index).collect();
         let own_gram = (settings.rule == Rule::Ranking && gram.is_none())
-            .then(|| GramSums::from_rows(rows.iter().map(|(_, row)| *row)).compute_gram());
+            .then(|| GramSums::from_rows(settings, rows.iter().map(|(_, row)| *row)).compute_gram());
         let rows = rows.into_iter().map(|(_, row)| row);
         let scorer: Arc<dyn Scorer> = match settings.rule {
             Rule::Ranking => Arc::new(TrackIndex::new(settings, gram.or(own_gram.as_ref()), rows)),

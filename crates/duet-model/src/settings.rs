@@ -144,8 +144,6 @@ impl Settings {
         require(unit.is_power_of_two() && unit <= MAX_UNIT, "unit", unit.into(), "1, 2, 4, 8, 16, 32 or 64")?;
         if let Some(noise) = &self.noise {
             noise.validate()?;
-            let requirement = "absent with rule=ranking: the differential-privacy mode needs the rating rule";
-            require(self.rule != Rule::Ranking, "noise_multiplier", noise.noise_multiplier, requirement)?;
         }
         if u64::from(max_round_size) * (u64::from(max_staleness) + 1) > MAX_UPLOADS_IN_FLIGHT {
             return Err(Error::PossibleOverflow { max_round_size, max_staleness });
@@ -226,7 +224,6 @@ mod tests {
             ("unit", Settings { unit: 12, ..Settings::default() }),
             ("unit", Settings { unit: 128, ..Settings::default() }),
             ("noise_multiplier", Settings { noise: noise(0.0, 10), ..Settings::default() }),
-            ("noise_multiplier", Settings { noise: noise(1.0, 10), rule: Rule::Ranking, ..Settings::default() }),
             ("max_session_count", Settings { noise: noise(1.0, 0), ..Settings::default() }),
         ] {
             let message = settings.validate(1_000, 16).unwrap_err().to_string();

@@ -33,7 +33,7 @@ fn generate_rows(row_count: u32) -> Vec<Row> {
 }
 
 fn compute_gram(rows: &[Row]) -> Gram {
-    GramSums::from_rows(rows.iter().copied()).compute_gram()
+    GramSums::from_rows(&Settings::default(), rows.iter().copied()).compute_gram()
 }
 
 fn refresh_cache(index: &Index, rows: &[Row], ratings: &[Rating]) -> TrackCache {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use duet_model::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Gram, GramSums, LANE_COUNT, Library, MARK_LANE, MAX_RATING_COUNT,
-    Participation, Predictor, RankedTrack, Rating, Row, Rule, SessionInput, Settings, UploadLimits,
-    generate_initial_rows, select_rows, train,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Gram, GramSums, LANE_COUNT, Library, MARK_LANE,
+    MAX_RANKING_RATING_COUNT, MAX_RATING_COUNT, NoiseSettings, Participation, Predictor, RankedTrack, Rating, Row,
+    Rule, SessionInput, Settings, UploadLimits, generate_initial_rows, select_rows, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -71,7 +71,7 @@ fn create_rows(row_count: usize) -> Vec<Row> {
 }
 
 fn compute_gram(rows: &[Row]) -> Gram {
-    GramSums::from_rows(rows.iter().copied()).compute_gram()
+    GramSums::from_rows(&Settings::default(), rows.iter().copied()).compute_gram()
 }
 
 /// Both operators, and a phone and a simulation, must agree on every platform and in every release.
@@ -231,7 +231,7 @@ proptest! {
     #[test]
     fn the_gram_matrix_does_not_depend_on_the_shards(seed: u64, shift in 0..32_u32, boundary in 0..=70_usize) {
         let rows = create_arbitrary_rows(seed, shift);
-        let [first, second] = [&rows[..boundary], &rows[boundary..]].map(|rows| GramSums::from_rows(rows.iter().copied()));
+        let [first, second] = [&rows[..boundary], &rows[boundary..]].map(|rows| GramSums::from_rows(&Settings::default(), rows.iter().copied()));
         prop_assert_eq!(second.add_sums(&first).compute_gram(), compute_gram(&rows));
     }
 
@@ -251,7 +251,7 @@ proptest! {
     #[test]
     fn any_rows_give_finite_scores_and_ratings_on_the_scale(seed: u64, shift in 0..32_u32, count in 0..60_u32) {
         let (rows, phone) = (create_arbitrary_rows(seed, shift), Phone::new(seed, count));
-        prop_assert!(rows.iter().all(|row| RankedTrack::decode(row).embedding.iter().all(|value| value.is_finite())));
+        prop_assert!(rows.iter().all(|row| RankedTrack::decode(&Settings::default(), row).embedding.iter().all(|value| value.is_finite())));
         let predictor = Predictor::new(&phone.settings, None, (0..).zip(rows).collect());
         let library = Library::select_ratings(&phone.settings, &phone.participation, &phone.ratings);
         let best = predictor.rank_tracks(&library, |row| row >= count, 10);
@@ -259,5 +259,38 @@ proptest! {
         prop_assert!(best.is_sorted_by(|left, right| left.score >= right.score));
         let ratings = predictor.predict_ratings(&library, [Some(0), Some(69), Some(70), None]);
         prop_assert!(ratings.iter().all(|rating| (1.0..=5.0).contains(rating)) && ratings[2] == ratings[3]);
+    }
+
+    /// The accounting of the differential-privacy mode rests on this bound, and on the empty later sessions.
+    #[test]
+    fn a_session_under_operator_noise_is_within_the_sensitivity(
+        seed: u64,
+        rating_count in prop_oneof![0..4_u32, 4..400_u32],
+        lane_bits in 1..32,
+        rating_deviation in 0.01..2.0,
+        skips_padding: bool,
+    ) {
+        let mut phone = Phone { skips_padding, ..Phone::new(seed, rating_count) };
+        let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
+        phone.settings = Settings { noise, rating_deviation, ..phone.settings };
+        let create_row = |_| std::array::from_fn(|lane| if lane == MARK_LANE { 0 } else { phone.rng.random::<i32>() >> (32 - lane_bits) });
+        let rows: Vec<Row> = (0..500).map(create_row).collect();
+        let (gram, mut counted_rows) = (compute_gram(&rows), BTreeSet::new());
+        for version in [0, LATE_VERSION] {
+            let update = phone.run_session(version, &rows, Some(&gram));
+            prop_assert_eq!(update.len(), MAX_RANKING_RATING_COUNT.min(rating_count as usize));
+            let sum_squares = |lanes: std::ops::Range<usize>, sensitivity: f64| -> f64 {
+                update.iter().flat_map(|(_, row)| &row[lanes.clone()]).map(|&lane| (f64::from(lane) / sensitivity).powi(2)).sum()
+            };
+            let total = sum_squares(0..DIMENSION, 640.0) + sum_squares(BIAS_LANE..COUNT_LANE, 256.0) + sum_squares(COUNT_LANE..ACTIVITY_LANE, 17.33);
+            prop_assert!(total <= 3.0, "{}", total);
+            prop_assert!(rating_count < 10 || lane_bits > 29 || total > 2.3, "only {} of the budget is used", total);
+            for (index, row) in &update {
+                prop_assert!(*index < rating_count && row[ACTIVITY_LANE..] == [0, 0]);
+                prop_assert_eq!(row[COUNT_LANE] == 1, counted_rows.insert(*index));
+                prop_assert!(row[COUNT_LANE] == 1 || row[BIAS_LANE] == 0);
+            }
+        }
+        prop_assert!(phone.run_session(LATE_VERSION + 1, &rows, Some(&gram)).is_empty());
     }
 }

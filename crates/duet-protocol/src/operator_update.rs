@@ -124,6 +124,12 @@ impl Parameters {
                 "rounds_per_epoch={actual} must stay {expected} in the differential-privacy mode, which decodes rows with it"
             )));
         }
+        let (expected, actual) = (self.learning.rule, changed.rule);
+        if self.learning.noise.is_some() && (actual == Rule::Ranking) != (expected == Rule::Ranking) {
+            return Err(Error::Deployment(format!(
+                "rule={actual} must stay {expected} in the differential-privacy mode, whose budget the phones have spent on it"
+            )));
+        }
         self.apply_changes(Some(changed)).validate()
     }
 

@@ -33,7 +33,7 @@ fn main() -> Result<()> {
     let Plan { dataset, settings, .. } = &plan;
     let model = read_rows(&Path::new(model_directory).join("model.npy"))?;
     let rows: Vec<Row> = (0..copy_count).into_par_iter().flat_map_iter(|copy| rotate_rows(&model, copy)).collect();
-    let gram = GramSums::from_rows(rows.iter().copied()).compute_gram();
+    let gram = GramSums::from_rows(settings, rows.iter().copied()).compute_gram();
     let measure = |name: &str, rank: &Ranker| {
         let [all, tail_hits, tail_list] = measure_ndcg(dataset, settings, copy_count, listener_count, rank);
         println!("{name:<12}{all:>12.4}{tail_hits:>20.4}{tail_list:>16.4}");

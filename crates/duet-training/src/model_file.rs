@@ -170,7 +170,7 @@ impl EmbeddingFile {
         }
         let [embedding @ .., _] = values;
         if settings.rule == Rule::Ranking && embedding != decode_sums(settings, row)[..DIMENSION] {
-            let sums = RankedTrack::encode_direction(&embedding, row[COUNT_LANE].max(0).cast_unsigned());
+            let sums = RankedTrack::encode_direction(settings, &embedding, row[COUNT_LANE].max(0).cast_unsigned());
             row[..DIMENSION].copy_from_slice(&sums);
             // This lane measures the noise in the sums, and an imported direction has none.
             row[ACTIVITY_LANE] = 0;
@@ -210,7 +210,7 @@ fn decode_sums(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
     let mut values = [0.0; BIAS_LANE + 1];
     if settings.rule == Rule::Ranking {
         let unmarked_row = std::array::from_fn(|lane| if lane == MARK_LANE { 0 } else { row[lane] });
-        values[..DIMENSION].copy_from_slice(&RankedTrack::decode(&unmarked_row).embedding);
+        values[..DIMENSION].copy_from_slice(&RankedTrack::decode(settings, &unmarked_row).embedding);
     }
     list_divisors(settings, row).for_each(|(lane, divisor)| values[lane] = row[lane] as f32 / divisor);
     values

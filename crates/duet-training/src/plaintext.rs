@@ -182,7 +182,7 @@ impl<'a> PlaintextBackend<'a> {
         let row_count = self.plan.get_row_count();
         let shards = (0..row_count.div_ceil(SHARD_ROW_COUNT)).into_par_iter().map(|shard| {
             let indices = shard * SHARD_ROW_COUNT..row_count.min((shard + 1) * SHARD_ROW_COUNT);
-            GramSums::from_rows(indices.map(|index| self.versions[0].fetch_row(index)))
+            GramSums::from_rows(self.get_settings(), indices.map(|index| self.versions[0].fetch_row(index)))
         });
         (self.get_settings().rule == Rule::Ranking)
             .then(|| shards.reduce(GramSums::default, |left, right| left.add_sums(&right)).compute_gram())

@@ -51,16 +51,17 @@ impl PlanOptions {
     ///
     /// Phones of the ranking rule send their ratings in the first epoch, each building on the earlier rounds, so that epoch
     /// needs many rounds. A file's ratings never change, so later epochs add only the rest of large libraries, and cover.
-    pub fn from_rule(rule: Rule, dataset: &Dataset) -> Self {
-        const MAX_ROUNDS_PER_EPOCH: u32 = 200;
+    /// In the differential-privacy mode (`has_noise`) every round adds noise, and every epoch spends the privacy budget.
+    pub fn from_rule(rule: Rule, has_noise: bool, dataset: &Dataset) -> Self {
+        let (max_rounds_per_epoch, epoch_count) = if has_noise { (10, 1) } else { (200, 2) };
         /// Smaller rounds add more to a cluster's running time than to the quality.
         const MIN_ROUND_SIZE: u32 = 20;
         let defaults = Self { rule, ..Self::default() };
         if rule != Rule::Ranking {
             return defaults;
         }
-        let round_size = (dataset.ratings.len() as u32).div_ceil(MAX_ROUNDS_PER_EPOCH);
-        Self { max_round_size: round_size.clamp(MIN_ROUND_SIZE, defaults.max_round_size), epoch_count: 2, ..defaults }
+        let round_size = (dataset.ratings.len() as u32).div_ceil(max_rounds_per_epoch);
+        Self { max_round_size: round_size.clamp(MIN_ROUND_SIZE, defaults.max_round_size), epoch_count, ..defaults }
     }
 }
 

@@ -42,7 +42,7 @@ impl ServedModel {
         let library = self.select_library(ratings);
         let Some(rows) = &self.ranking_rows else { return self.predictor.rank_tracks(&library, is_unrated, count) };
         let build_index = || {
-            let gram = GramSums::from_rows(rows.iter().copied()).compute_gram();
+            let gram = GramSums::from_rows(&self.settings, rows.iter().copied()).compute_gram();
             IndexedPredictor::new(&self.settings, &gram, rows.iter().copied())
         };
         self.indexed_predictor.get_or_init(build_index).rank_tracks(&library, is_unrated, count)

@@ -68,10 +68,10 @@ fn a_manifest_has_the_gram_matrix_of_all_builds_and_its_record_commits_to_it() {
     let (mut harness, mut builds) = start_builds();
     let rows = [std::array::from_fn(|lane| lane as i32 % 67), std::array::from_fn(|lane| 67 - lane as i32)];
     for (build, row) in builds.iter_mut().zip(rows) {
-        build.gram_sums = Some(Arc::new(duet_model::GramSums::from_rows([row])));
+        build.gram_sums = Some(Arc::new(duet_model::GramSums::from_rows(&Default::default(), [row])));
         store_build(&mut harness, 0, build);
     }
-    let gram = Some(Arc::new(duet_model::GramSums::from_rows(rows).compute_gram()));
+    let gram = Some(Arc::new(duet_model::GramSums::from_rows(&Default::default(), rows).compute_gram()));
     let manifest = find_manifest(&harness).unwrap();
     assert_eq!(manifest, Manifest { gram, ..create_manifest(&builds) });
     assert_eq!(duet_protocol::decode::<Manifest>(&duet_protocol::encode(&manifest)).unwrap(), manifest);

@@ -4,6 +4,7 @@ use crate::gram::{Gram, Ridge, Whitening};
 use crate::linear::{Vector, add_scaled, dot, normalize};
 use crate::ranking_row::RankedTrack;
 use crate::row::{DIMENSION, Row};
+use crate::settings::Settings;
 
 /// Keeps whitening from amplifying the noise of the first rounds.
 const TRAINING_RIDGE: Ridge = Ridge { numerator: 50.0, limit: 1.0 };
@@ -39,10 +40,10 @@ pub(super) fn compute_weight(rating: f32, age: u32) -> f32 {
 
 impl Taste {
     /// Takes each rated row with its weight. A row of weight 0 changes no signal.
-    pub fn new<'a>(gram: Option<&Gram>, rows: impl Iterator<Item = (&'a Row, f32)>) -> Self {
+    pub fn new<'a>(settings: &Settings, gram: Option<&Gram>, rows: impl Iterator<Item = (&'a Row, f32)>) -> Self {
         let whitening = Whitening::new(gram, TRAINING_RIDGE);
         let create_entry = |(row, weight)| {
-            let RankedTrack { embedding, mean_contribution, .. } = RankedTrack::decode(row);
+            let RankedTrack { embedding, mean_contribution, .. } = RankedTrack::decode(settings, row);
             let whitened = whitening.whiten(embedding);
             Entry { weight, whitened, direction: normalize(&whitened), mean_contribution }
         };

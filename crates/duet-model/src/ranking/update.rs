@@ -8,13 +8,13 @@ use rand::rngs::ChaCha12Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt, SeedableRng};
 
-use super::contribution::{encode_contribution, sample_cover_residual};
+use super::contribution::{Contribution, encode_contribution, encode_within_sensitivity};
 use super::policy::Policy;
 use super::taste::{Taste, compute_weight};
 use crate::mark::awaits_reversal;
 use crate::participation::{Participation, PendingUpdate, Role, RowHistory};
 use crate::ranking_row::{RankedTrack, get_usable_lanes};
-use crate::row::{COUNT_LANE, DIMENSION, LANE_COUNT, Row, count_local_raters};
+use crate::row::{COUNT_LANE, LANE_COUNT, Row, count_local_raters};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::settings::Settings;
 
@@ -72,7 +72,11 @@ impl TrainingRule for RankingRule {
         let (policy, session) = (Policy::new(input.min_round_size), participation.session_count);
         // In the first epoch every phone is new. Later the lists show which few phones are, so they get no more slots.
         let is_bootstrap = session == 0 && input.is_first_epoch(settings);
-        let slot_count = if is_bootstrap { MAX_RATING_COUNT } else { policy.max_row_count };
+        let slot_count = match &settings.noise {
+            Some(noise) if session >= noise.max_session_count => 0,
+            None if !is_bootstrap => policy.max_row_count,
+            _ => MAX_RATING_COUNT,
+        };
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| get_rated_history(participation, rating)));
         let is_unsent = |&index: &usize| is_sendable(settings, &histories[index], &input.rated_rows[index]);
         let mut targets = Vec::from_iter((0..histories.len()).filter(is_unsent));
@@ -80,19 +84,21 @@ impl TrainingRule for RankingRule {
         targets.sort_by_key(|&index| Reverse(histories[index].first_session));
         targets.truncate(slot_count);
 
-        let mut rows = compute_contributions(settings, &input, &histories, &targets, slot_count, rng);
+        let contributions = compute_contributions(settings, &input, &histories, &targets, slot_count);
+        let lanes = encode_contributions(settings, &contributions, targets.len(), rng);
+        let mut rows = Vec::from_iter(targets.iter().map(|&index| input.ratings[index].row).zip(lanes));
         targets
             .iter()
             .for_each(|&index| histories[index] = create_history(histories[index].first_session, Role::Rater));
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| rating.row).zip(histories));
         histories.retain(|(row, history)| participation.histories.get(row) != Some(history));
-        if rows.len() < slot_count
+        if settings.noise.is_none()
+            && rows.len() < slot_count
             && rng.random::<f32>()
                 < compute_initial_cover(settings, participation, input.cover_rows).max(policy.cover_probability)
             && let Some((index, row)) = choose_cover_row(settings, participation, input.cover_rows, rng)
         {
-            let residual = sample_cover_residual(rng);
-            rows.push((index, encode_contribution(settings, &row, &[0.0; DIMENSION], residual, rng)));
+            rows.push((index, encode_contribution(settings, &Contribution::sample_cover(&row, rng), rng)));
             histories.push((index, create_history(session, Role::Cover)));
         }
         let pending = PendingUpdate { histories, session_count: session.saturating_add(1), ..Default::default() };
@@ -115,22 +121,22 @@ fn create_history(first_session: u32, role: Role) -> RowHistory {
 }
 
 /// Returns whether the phone has never contributed to the row. After a switch from the rating rule, which repeats on
-/// frequent rows, it also sends each of those once more.
+/// frequent rows, it also sends each of those once more. In the differential-privacy mode every session sends every row.
 fn is_sendable(settings: &Settings, history: &RowHistory, row: &Row) -> bool {
     let is_frequent = || count_local_raters(row) as f32 >= FREQUENT_RATE * settings.rounds_per_epoch as f32;
-    history.role == Role::Uncounted
+    settings.noise.is_some()
+        || history.role == Role::Uncounted
         || history.version != RowHistory::NO_VERSION && !awaits_reversal(row) && is_frequent()
 }
 
-/// Returns a contribution to each rated row in `targets`. With padding, the work depends on `slot_count` alone.
-fn compute_contributions(
+/// Returns a contribution to each rated row in `targets`. Padding follows them, so that the work depends on `slot_count` alone.
+fn compute_contributions<'a>(
     settings: &Settings,
-    input: &SessionInput,
+    input: &SessionInput<'a>,
     histories: &[RowHistory],
     targets: &[usize],
     slot_count: usize,
-    rng: &mut dyn Rng,
-) -> Vec<(u32, Row)> {
+) -> Vec<Contribution<'a>> {
     if input.skips_padding && targets.is_empty() {
         return Vec::new();
     }
@@ -146,18 +152,38 @@ fn compute_contributions(
     let (row_count, signal_count) =
         if input.skips_padding { (values.len(), targets.len()) } else { (MAX_RATING_COUNT, slot_count) };
     let rows = input.rated_rows.iter().zip(weights).chain(iter::repeat((&PADDING_ROW, 0.0)));
-    let taste = Taste::new(input.gram, rows.take(row_count));
+    let taste = Taste::new(settings, input.gram, rows.take(row_count));
     let signal_norm = Policy::new(input.min_round_size).signal_norm;
-    let mut padding_rng = ChaCha12Rng::seed_from_u64(0);
-    for _ in targets.len()..signal_count {
-        let signal = taste.compute_signal(black_box(0), signal_norm);
-        black_box(encode_contribution(settings, &PADDING_ROW, &signal, 0.0, &mut padding_rng));
-    }
-    let create_contribution = |&index: &usize| {
-        let (signal, residual) = (taste.compute_signal(index, signal_norm), values[index] - offset);
-        (input.ratings[index].row, encode_contribution(settings, &input.rated_rows[index], &signal, residual, rng))
+    let create_contribution = |&index: &usize| Contribution {
+        fetched: &input.rated_rows[index],
+        signal: taste.compute_signal(index, signal_norm),
+        residual: values[index] - offset,
+        is_uncounted: histories[index].role == Role::Uncounted,
     };
-    targets.iter().map(create_contribution).collect()
+    let padding = (targets.len()..signal_count).map(|_| Contribution {
+        fetched: &PADDING_ROW,
+        signal: taste.compute_signal(black_box(0), signal_norm),
+        residual: 0.0,
+        is_uncounted: false,
+    });
+    targets.iter().map(create_contribution).chain(padding).collect()
+}
+
+/// Returns the lanes of all `contributions`, of which those from `row_count` on are padding, and take nothing from `rng`.
+fn encode_contributions(
+    settings: &Settings,
+    contributions: &[Contribution],
+    row_count: usize,
+    rng: &mut dyn Rng,
+) -> Vec<Row> {
+    if settings.noise.is_some() {
+        return black_box(encode_within_sensitivity(contributions, row_count));
+    }
+    let mut padding_rng = ChaCha12Rng::seed_from_u64(0);
+    let encode_row = |(index, contribution)| {
+        encode_contribution(settings, contribution, if index < row_count { &mut *rng } else { &mut padding_rng })
+    };
+    black_box(contributions.iter().enumerate().map(encode_row).collect())
 }
 
 /// Returns the probability of cover early in a phone's life. In a young deployment many devices have ratings left, and the

@@ -1,5 +1,6 @@
 //! Profiles, parameters and derived keys.
 
+use duet_model::{NoiseSettings, Rule};
 use duet_protocol::*;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -60,6 +61,19 @@ fn shards_partition_the_catalog() {
         }
         assert_eq!(next_row, catalog_rows);
         assert!(parameters.get_shard_rows(u32::MAX).is_empty());
+    }
+}
+
+#[test]
+fn the_differential_privacy_mode_cannot_switch_to_or_from_the_ranking_rule() {
+    for (rule, other_rule) in [(Rule::BuiltIn, Rule::Ranking), (Rule::Ranking, Rule::BuiltIn)] {
+        let mut parameters = Parameters::new(1_000, 4_000, 4_000);
+        parameters.learning.rule = rule;
+        let changed = MutableParameters { rule: other_rule, ..(&parameters).into() };
+        parameters.validate_changes(changed).unwrap();
+        parameters.learning.noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 1 });
+        parameters.validate_changes((&parameters).into()).unwrap();
+        assert!(parameters.validate_changes(changed).unwrap_err().to_string().contains("must stay"));
     }
 }
 

@@ -148,7 +148,7 @@ fn a_fetch_response_cannot_replace_or_omit_the_gram_matrix() {
     let (request, secret, decoder) = fixture.seal_fetch(1);
     let [gram, other_gram] = [0, 1].map(|index| {
         let row = std::array::from_fn(|lane| (lane == index).into());
-        std::sync::Arc::new(duet_model::GramSums::from_rows([row]).compute_gram())
+        std::sync::Arc::new(duet_model::GramSums::from_rows(&Default::default(), [row]).compute_gram())
     });
     let gram_hash = Some(VersionRecord::compute_gram_hash(&gram));
     let record = VersionRecord { gram_hash, ..fixture.sign_version(Round(0), &[]).record };

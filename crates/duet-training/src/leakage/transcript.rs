@@ -145,6 +145,6 @@ fn decode_rating_change(settings: &Settings, versions: [&Row; 2]) -> (Vector, f3
 fn decode_ranking_change(settings: &Settings, [before, after]: [&Row; 2], contribution_count: usize) -> (Vector, f32) {
     let get_change = |lane: usize| after[lane].wrapping_sub(before[lane]) as f32;
     let mut step = std::array::from_fn(get_change);
-    add_scaled(&mut step, contribution_count as f32, &RankedTrack::decode(before).mean_contribution);
+    add_scaled(&mut step, contribution_count as f32, &RankedTrack::decode(settings, before).mean_contribution);
     (step, get_change(BIAS_LANE) / settings.unit as f32)
 }

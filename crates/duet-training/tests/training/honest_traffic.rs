@@ -47,9 +47,7 @@ fn run_deployment(seed: u64) -> usize {
         noise: noise_multiplier.map(|noise_multiplier| NoiseSettings { noise_multiplier, max_session_count: 10 }),
         ..Settings::default()
     };
-    if settings.noise.is_none() {
-        settings.rule = choose(&[Rule::BuiltIn, Rule::BuiltIn, Rule::Ranking], rng);
-    }
+    settings.rule = choose(&[Rule::BuiltIn, Rule::BuiltIn, Rule::Ranking], rng);
     let max_staleness = choose(&[1, 3, 16], rng);
     let mut rows = vec![[0; _]; ROW_COUNT as usize];
     generate_initial_rows(&settings, seed, 0, &mut rows);

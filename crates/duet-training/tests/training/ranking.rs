@@ -38,7 +38,7 @@ fn generate_likes(user_count: u32) -> Dataset {
 }
 
 fn create_default_plan(rule: Rule, dataset: Dataset, epoch_count: u32) -> Plan {
-    let options = PlanOptions { rule, epoch_count, ..PlanOptions::from_rule(Rule::Ranking, &dataset) };
+    let options = PlanOptions { rule, epoch_count, ..PlanOptions::from_rule(Rule::Ranking, false, &dataset) };
     Plan::new(dataset, options).unwrap()
 }
 

@@ -40,7 +40,7 @@ pub struct Arguments {
     ratings: PathBuf,
     #[command(flatten)]
     plan: PlanArguments,
-    /// The most phones in a round [default: for ranking, enough for up to 200 rounds an epoch; for rating, 200000]
+    /// The most phones in a round [default: for ranking, enough for up to 200 rounds an epoch, or 10 with --noise-multiplier; for rating, 200000]
     #[arg(long, value_name = "PHONES", value_parser = clap::value_parser!(u32).range(1..))]
     round_size: Option<u32>,
     /// Receives the report and the model
@@ -90,7 +90,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let started_at = Instant::now();
     let (dataset, summary) = arguments.plan.read_dataset(&arguments.ratings)?;
     print!("{summary}");
-    let defaults = PlanOptions::from_rule(arguments.plan.get_rule(), &dataset);
+    let defaults = PlanOptions::from_rule(arguments.plan.get_rule(), arguments.plan.has_noise(), &dataset);
     let max_round_size = arguments.round_size.unwrap_or(defaults.max_round_size);
     let mut plan = arguments.plan.create_plan(dataset, PlanOptions { max_round_size, ..defaults })?;
     if let Some(path) = &arguments.inject_update {

@@ -41,13 +41,13 @@ pub struct PlanArguments {
     /// Held-out ratings, in any of the layouts of RATINGS
     #[arg(long, value_name = "FILE", requires = "ratings")]
     test: Option<PathBuf>,
-    /// The rule that the phones run [default: ranking; with --noise-multiplier, rating]
-    #[arg(long, value_name = "NAME")]
-    objective: Option<Objective>,
+    /// The rule that the phones run
+    #[arg(long, value_name = "NAME", default_value = "ranking")]
+    objective: Objective,
     /// Start from these embeddings, as `duet model import` reads them. Their rows are in the order of tracks.json
     #[arg(long, value_name = "FILE")]
     init: Option<PathBuf>,
-    /// The number of times that each phone uploads [default: 10; 2 in `duet train` with the ranking rule]
+    /// The number of times that each phone uploads [default: 10; in `duet train` with the ranking rule 2, or 1 with --noise-multiplier]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
     epochs: Option<u32>,
     #[command(flatten)]
@@ -65,7 +65,7 @@ pub struct PlanArguments {
 pub enum Objective {
     /// Learn which tracks the same listeners choose. It recommends best, and also learns from likes and listening logs
     Ranking,
-    /// Minimize the error of predicted ratings. Only this rule has the differential-privacy mode
+    /// Minimize the error of predicted ratings
     Rating,
 }
 
@@ -103,8 +103,12 @@ impl PlanArguments {
 
     /// Returns the rule that `--objective` names.
     pub fn get_rule(&self) -> Rule {
-        let default = if self.noise_multiplier.is_some() { Objective::Rating } else { Objective::Ranking };
-        self.objective.unwrap_or(default).into()
+        self.objective.into()
+    }
+
+    /// Returns whether the differential-privacy mode is on.
+    pub fn has_noise(&self) -> bool {
+        self.noise_multiplier.is_some()
     }
 
     /// Reads `path` and the test file.

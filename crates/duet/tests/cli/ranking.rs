@@ -87,6 +87,22 @@ async fn recommend_prints_the_lists_that_the_report_has_scored() {
     }
 }
 
+/// No upload of the rule fails the range check, whose limits differ in this mode, and the guard reverses none.
+#[tokio::test]
+async fn a_cluster_trains_the_ranking_rule_in_the_differential_privacy_mode() {
+    let directory = write_ratings();
+    let directory = directory.path();
+    let options = "--noise-multiplier 0.01 --round-size 90";
+    let rows = train_rows(directory, "private", options).await;
+    let report: Value = read_json(&directory.join("private/report.json")).unwrap();
+    assert!(report["rejected_upload_count"] == 0 && report["epsilon"].is_f64(), "{report}");
+    let plaintext_rows = train_rows(directory, "plaintext", &format!("{options} --plaintext")).await;
+    let lanes = rows.as_flattened().iter().zip(plaintext_rows.as_flattened());
+    // Four draws of noise have a deviation of 24.
+    assert!(lanes.map(|(left, right)| left.abs_diff(*right)).max() < Some(200));
+    assert!(rows.iter().map(|row| row[COUNT_LANE]).sum::<i32>() > 15_000);
+}
+
 #[tokio::test]
 async fn a_listening_log_trains_and_recommends_for_new_listeners() {
     let directory = TempDir::new().unwrap();
@@ -104,7 +120,6 @@ async fn a_listening_log_trains_and_recommends_for_new_listeners() {
     fs::write(directory.join("other.csv"), "user,track\nann,unknown\n").unwrap();
     assert_failure(directory, "recommend other.csv", "has none of the 1 tracks").await;
     assert_failure(directory, "recommend new.csv --model-dir missing", "report.json").await;
-    assert_failure(directory, "train log.csv --objective ranking --noise-multiplier 1", "needs the rating rule").await;
 }
 
 #[tokio::test]

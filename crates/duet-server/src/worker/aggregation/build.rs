@@ -250,7 +250,10 @@ impl Builder {
     fn sum_gram(&self, index: u32, serving_bytes: &[u8]) -> Result<Arc<GramSums>> {
         let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
         let (rows, _) = split_serving_shard(serving_bytes, row_count)?;
-        Ok(Arc::new(GramSums::from_rows(rows.iter().map(|row| row.decode()))))
+        Ok(Arc::new(GramSums::from_rows(
+            &self.identity.deployment.get_parameters().learning,
+            rows.iter().map(|row| row.decode()),
+        )))
     }
 
     fn report_findings(&self, findings: &Findings, first_row: u32) {
