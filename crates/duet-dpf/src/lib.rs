@@ -56,6 +56,7 @@ mod slots;
 mod totals;
 mod tree;
 mod update;
+mod wraps;
 
 pub use catalog::{Catalog, MAX_CATALOG_ROWS};
 pub use check::{Challenge, CheckState};

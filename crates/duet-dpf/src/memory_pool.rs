@@ -14,8 +14,8 @@ use memmap2::MmapMut;
 use crate::huge_pages::HUGE_PAGE_BYTES;
 use crate::{Catalog, Width, map_huge_pages};
 
-/// A mapping has room for this much, so that a table fits where an accumulator was. Unused pages take no memory.
-const MIN_CAPACITY_BYTES_PER_ROW: usize = 128;
+/// A mapping has room for this much, so that a table or an accumulator of 16 bits fits in any. Unused pages take no memory.
+const MIN_CAPACITY_BYTES_PER_ROW: usize = 160;
 
 /// Keeps the last dropped buffer that covered all rows of a catalog.
 pub struct MemoryPool {

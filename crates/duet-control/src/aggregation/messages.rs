@@ -26,7 +26,7 @@ pub enum AggregationEvent {
     /// The worker holds the part in an accumulator with this digest or, with `None`, has failed to evaluate it or lost it.
     PartEnded(PartId, Option<Digest>),
     /// The worker has computed these blobs. It repeats its latest version's builds after each registration.
-    Built(Box<ShardBuild>),
+    Built(Box<ShardBuild>, Verification),
     /// A sum of all accumulators of the round has this hash, which is not the plan's.
     SumMismatched(Round, MultisetHash),
     /// Answers [`AggregationCommand::VerifyAccumulator`]: the accumulator needs a subtraction before it can be read.
@@ -47,10 +47,21 @@ impl AggregationEvent {
             Self::Claimed(..)
             | Self::TotalRequested(_)
             | Self::PartEnded(..)
-            | Self::Built(_)
+            | Self::Built(..)
             | Self::SumMismatched(..) => None,
         }
     }
+}
+
+/// What the changes in a build rest on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verification {
+    /// Every row has passed the predicted pass, or the version adds no uploads.
+    Checksum,
+    /// Some rows were corrected. The build counts only while [`ReducePlan::accepts_corrections`] holds.
+    Correction,
+    /// Some rows have taken a further pass.
+    FurtherPass,
 }
 
 /// An instruction to one worker about its accumulators.
@@ -160,6 +171,9 @@ pub struct ReducePlan {
     /// Without a first pass, only replicated totals are released. The round's widths are lost, or it holds an upload without
     /// a checksum, so that a checksum would cover the other uploads alone, which may be few.
     pub has_first_pass: bool,
+    /// Whether no shard of the round is known to need a further pass. Otherwise that pass covers the correctable rows too,
+    /// because each row that is beyond correction is another chance of a wrong correction.
+    pub accepts_corrections: bool,
     /// Selects the noise in the differential-privacy mode.
     pub noise_context: NoiseContext,
     /// The accumulators of each further pass by its ID, and those of the first pass under `None`.

@@ -18,6 +18,7 @@ use std::time::Duration;
 pub use accumulator::{AccumulatorState, Change};
 pub use messages::{
     AccumulatorReport, AggregationCommand, AggregationEvent, Assignment, FurtherPass, PartId, ReducePlan, Source,
+    Verification,
 };
 pub use multiset::{MultisetHash, UploadSet};
 pub use prediction::WidthHistory;

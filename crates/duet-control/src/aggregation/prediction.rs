@@ -1,7 +1,7 @@
 //! Predicts the width of each row from its published changes. A wrong prediction costs only time.
 //!
 //! The history is stored in the row's annotations in the serving table, which both operators must compute bit for bit
-//! alike. So a change to this file changes a stored format.
+//! alike. So the encoding and the scores are a stored format, and both operators must change a threshold in the same release.
 
 use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
 use duet_protocol::Version;
@@ -10,9 +10,9 @@ use duet_protocol::Version;
 /// of 64 normal lanes varies by about a sixth, so this estimates the chance that the row's next change wraps.
 const SCORE_RAMP_EIGHTHS: (u64, u64) = (5, 10);
 const FULL_SCORE: u64 = u8::MAX as u64;
-/// A row is widened at this average score. A row that wraps costs about 25 AES blocks in a further pass, against 4 more
-/// for 16 bits and 13 more for 32.
-const THRESHOLDS: [u8; 2] = [66, 102];
+/// A row is widened at this average score. With the first value, about one round in 20 of the reference workload has a row
+/// with more wraps than its checksum corrects (`journal/correcting-wraps.md`).
+const THRESHOLDS: [u8; 2] = [36, 102];
 /// The newest change weighs one in this many, once that many are known.
 const MAX_AVERAGED_ROUNDS: u8 = 4;
 /// Up to this many rows, 16 bits for all cost an upload about as much as opening it again for a further pass.
@@ -47,14 +47,12 @@ impl WidthHistory {
 
     /// Returns the widths in rounds N and N + 1, where N is the `version` that records this history.
     ///
-    /// The first two rounds have no prediction, so a small catalog gives them 16 bits. A worker's minimum memory does not cover
-    /// that in a large one. `round_count` does not identify those rounds, because a guard's mark resets it.
-    pub fn get_widths(self, version: Version, catalog_rows: u32) -> [Width; 2] {
+    /// The first two rounds have no prediction, and get 16 bits. At 8 they could have so many wrapped rows that one might pass
+    /// its checksum. `round_count` does not identify those rounds, because a guard's mark resets it.
+    pub fn get_widths(self, version: Version) -> [Width; 2] {
         let mut widths = self.widths;
-        if catalog_rows <= MAX_SMALL_CATALOG_ROWS {
-            let unpredicted_count = (widths.len() as u64).saturating_sub(version.0) as usize;
-            widths[..unpredicted_count].fill(Width::Bits16);
-        }
+        let unpredicted_count = (widths.len() as u64).saturating_sub(version.0) as usize;
+        widths[..unpredicted_count].fill(Width::Bits16);
         widths
     }
 
@@ -130,14 +128,11 @@ mod tests {
     }
 
     #[test]
-    fn a_small_catalog_has_16_bits_in_the_first_two_rounds_and_does_not_store_that() {
+    fn any_catalog_has_16_bits_in_the_first_two_rounds_and_does_not_store_that() {
         let mut history = WidthHistory::decode([0; 3]);
         for (flags, expected) in [(0, [Bits16; 2]), (0x10, [Bits16, Bits8]), (0x20, [Bits8; 2]), (0x30, [Bits8; 2])] {
             let version = Version(u64::from(flags >> 4));
-            assert_eq!(
-                (history.encode(), history.get_widths(version, MAX_SMALL_CATALOG_ROWS)),
-                ([flags, 0, 0], expected)
-            );
+            assert_eq!((history.encode(), history.get_widths(version)), ([flags, 0, 0], expected));
             history = history.advance(&[0; LANE_COUNT]);
         }
     }
@@ -153,30 +148,18 @@ mod tests {
                 if mark_mask >> version & 1 == 1 {
                     serving_row.set_mark(1);
                 }
-                let expected = history.get_widths(Version(version), MAX_SMALL_CATALOG_ROWS)[1];
+                let expected = history.get_widths(Version(version))[1];
                 history = WidthHistory::decode(serving_row.get_annotations());
-                let actual = history.get_widths(Version(version + 1), MAX_SMALL_CATALOG_ROWS)[0];
+                let actual = history.get_widths(Version(version + 1))[0];
                 assert_eq!(actual, expected, "change={change} mark_mask={mark_mask:#b} version={version}");
             }
         }
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "a change of 200 needs a widened pass")]
-        fn the_first_two_rounds_of_a_large_catalog_have_16_bits() {
-            let widths = WidthHistory::decode([0; 3]).get_widths(Version(0), 2_000_000);
-            assert!(!widths.contains(&Bits8), "a change of 200 needs a widened pass after widths={widths:?}");
-        }
-    }
-
     #[test]
-    fn one_spike_widens_no_row_and_a_row_that_calms_down_narrows_again() {
-        assert_eq!(predict_widths(0, &[0, 0, 0, 0, 1 << 20, 0, 0, 0]), [Bits8; 8]);
-        let widths = predict_widths(0, &[&[500; 4][..], &[0; 7]].concat());
-        assert_eq!((widths[5], widths[10]), (Bits16, Bits8));
+    fn one_spike_gives_a_row_16_bits_for_two_rounds_and_a_row_that_calms_down_narrows_again() {
+        assert_eq!(predict_widths(0, &[0, 0, 0, 0, 1 << 20, 0, 0, 0, 0])[5..], [Bits8, Bits16, Bits16, Bits8]);
+        let widths = predict_widths(0, &[&[500; 4][..], &[0; 9]].concat());
+        assert_eq!((widths[5], widths[12]), (Bits16, Bits8));
     }
 }

@@ -5,12 +5,13 @@ use duet_dpf::{Error, LANE_COUNT, Row, RowTotal, Sign, Width, combine_totals};
 use super::PassKind;
 
 /// If at most one row in this many fails, the next pass costs little at any width, and 32 bits save a third one.
-const SPARSE_FAILURE_RATIO: usize = 500;
+const SPARSE_FAILURE_RATIO: usize = 200;
 const ZERO_TOTAL: &[u8] = &[0; Width::Bits32.get_total_bytes()];
 
 /// Turns both operators' totals of one shard into the exact change of each row.
 ///
 /// While [`Self::get_next_pass`] names a pass, the caller obtains its totals and passes them to [`Self::handle_totals`].
+#[derive(Clone)]
 pub struct ShardVerifier {
     /// A total of zero, which all unchanged rows share, and then the other opened totals of all passes so far.
     totals: Vec<u8>,
@@ -84,6 +85,26 @@ impl ShardVerifier {
         self.totals.shrink_to_fit();
         self.plan_next_pass(kind, is_contradicted);
         Ok(())
+    }
+
+    /// Returns a finished verifier, if the predicted pass has failed only in rows that [`RowTotal::correct_wraps`] corrects.
+    /// Its changes may be published only if no shard of the round needs a further pass.
+    pub fn correct_wraps(&self) -> Option<Self> {
+        self.next_pass.as_ref().filter(|(kind, _)| *kind == PassKind::Widened)?;
+        let correct_row = |(index, row): (usize, &RowState)| {
+            let total = row.latest.filter(|(_, width)| *width == Width::Bits8)?;
+            Some((index, decode_total(&self.totals, total).correct_wraps()?))
+        };
+        let failed_rows = self.rows.iter().enumerate().filter(|(_, row)| row.verdict == Verdict::Failed);
+        let corrections: Vec<_> = failed_rows.map(correct_row).collect::<Option<_>>()?;
+        let mut totals = Vec::with_capacity(self.totals.len() + corrections.len() * Width::Bits16.get_total_bytes());
+        totals.extend_from_slice(&self.totals);
+        let mut rows = self.rows.clone();
+        for (index, total) in corrections {
+            rows[index] = RowState { latest: Some((totals.len() as u32, Width::Bits16)), verdict: Verdict::Verified };
+            total.encode(Width::Bits16, &mut totals);
+        }
+        Some(Self { totals, rows, next_pass: None })
     }
 
     /// Gives up the first pass, because an operator has evaluated it at other widths. All rows are evaluated again.
@@ -190,6 +211,20 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_is_corrected_only_if_each_of_its_failed_rows_is() {
+        let correct_shard = |values: &[i32], width| {
+            let (mut verifier, mut total) = (ShardVerifier::new(Predicted, vec![width; values.len()]), Vec::new());
+            values.iter().for_each(|&value| sum_updates(7, &[value]).encode(width, &mut total));
+            verifier.handle_totals(&total, &vec![0; total.len()]).unwrap();
+            verifier.correct_wraps().map(|corrected| Vec::from_iter(corrected.list_changes().map(|row| row[7])))
+        };
+        assert_eq!(correct_shard(&[5, 200, 0, -129], Width::Bits8), Some(vec![5, 200, 0, -129]));
+        assert_eq!(correct_shard(&[5, 200, 700], Width::Bits8), None);
+        assert_eq!(correct_shard(&[40_000], Width::Bits16), None);
+        assert_eq!(correct_shard(&[5], Width::Bits8), None, "a verified shard needs no correction");
+    }
+
+    #[test]
     fn only_a_false_checksum_or_a_second_wrap_needs_the_replicated_pass() {
         let mut totals = [1, 200, 1 << 20, 5].map(|value| sum_updates(7, &[value]));
         totals[3].checksum ^= 1;
@@ -226,6 +261,7 @@ mod tests {
     fn a_skipped_first_pass_is_followed_by_all_rows_at_full_width() {
         let mut verifier = ShardVerifier::new(Predicted, vec![Width::Bits8; 2]);
         verifier.skip_predicted_pass();
+        assert!(verifier.correct_wraps().is_none());
         assert_eq!(verifier.get_next_pass(), Some((Widened, &[Some(Width::Bits32); 2][..])));
     }
 

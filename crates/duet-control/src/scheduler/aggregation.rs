@@ -93,14 +93,19 @@ impl Aggregation {
             }
             AggregationEvent::SubtractionPending(round) => self.evaluation.start_subtraction(worker, round),
             AggregationEvent::SubtractionEnded(round) => self.evaluation.end_subtraction(now, worker, round),
-            AggregationEvent::TotalRequested(query) => self.passes.handle_request(now, query),
+            AggregationEvent::TotalRequested(query) => {
+                self.passes.handle_request(now, query);
+                if self.passes.has_requests() {
+                    self.build.reject_corrections();
+                }
+            }
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
             AggregationEvent::SumMismatched(round, hash) => {
                 if self.plan.as_ref().is_some_and(|plan| plan.round == round) {
                     self.mismatches.record_report(worker, hash);
                 }
             }
-            AggregationEvent::Built(build) => self.build.record_build(*build, worker),
+            AggregationEvent::Built(build, verification) => self.build.record_build(*build, verification, worker),
         }
         Vec::new()
     }
@@ -197,10 +202,12 @@ impl Aggregation {
         let sources: BTreeMap<_, _> =
             first_pass.map(|sources| (None, sources)).into_iter().chain(further_passes).collect();
         running_passes.retain(|pass| sources.contains_key(pass));
-        let earlier = self.plan.take();
-        if let Some(plan) =
-            earlier.as_ref().filter(|plan| plan.sources == sources && plan.running_passes == running_passes)
-        {
+        let (earlier, accepts_corrections) = (self.plan.take(), self.build.accepts_corrections());
+        if let Some(plan) = earlier.as_ref().filter(|plan| {
+            plan.sources == sources
+                && plan.running_passes == running_passes
+                && plan.accepts_corrections == accepts_corrections
+        }) {
             return self.plan.insert(plan.clone()).clone();
         }
         for (&worker, &multiset_hash) in members.into_iter().flatten() {
@@ -220,6 +227,7 @@ impl Aggregation {
             list_hash,
             multiset_hash,
             has_first_pass,
+            accepts_corrections,
             noise_context,
             sources,
             running_passes,

@@ -17,6 +17,7 @@ use duet_protocol::{UpdateOrigin, Version};
 use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
 use super::membership::Membership;
 use super::storage::Storage;
+use crate::aggregation::Verification;
 use crate::{BaseShard, ShardBuild, Task, WorkerId};
 
 /// The least time between two attempts at one shard.
@@ -35,6 +36,8 @@ pub(super) struct Build {
     /// The inputs of each shard, once the round is sealed. Version 0 has none.
     bases: Vec<BaseShard>,
     builders: BTreeMap<ShardBuild, BTreeSet<WorkerId>>,
+    /// The builds that rest only on a [`Verification::Correction`], or `None` once such builds do not count.
+    corrected_builds: Option<BTreeSet<ShardBuild>>,
     /// The other operator's builds of this version. It sends them only after it has attested to another result.
     peer_builds: BTreeSet<ShardBuild>,
 }
@@ -48,6 +51,7 @@ impl Build {
             deadline: PeerDeadline::default(),
             bases: Vec::new(),
             builders: BTreeMap::new(),
+            corrected_builds: Some(BTreeSet::new()),
             peer_builds: BTreeSet::new(),
         }
     }
@@ -92,10 +96,37 @@ impl Build {
         self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
     }
 
-    pub(super) fn record_build(&mut self, build: ShardBuild, worker: WorkerId) {
-        if build.version == self.version {
-            self.builders.entry(build).or_default().insert(worker);
+    pub(super) fn record_build(&mut self, build: ShardBuild, verification: Verification, worker: WorkerId) {
+        if build.version != self.version {
+            return;
         }
+        match (verification, &mut self.corrected_builds) {
+            (Verification::Correction, None) => return self.repeat_attempt(build.index),
+            (Verification::Correction, Some(corrected_builds)) => _ = corrected_builds.insert(build.clone()),
+            (Verification::FurtherPass, _) => self.reject_corrections(),
+            (Verification::Checksum, _) => {}
+        }
+        self.builders.entry(build).or_default().insert(worker);
+    }
+
+    /// See [`ReducePlan::accepts_corrections`](crate::aggregation::ReducePlan::accepts_corrections).
+    pub(super) fn accepts_corrections(&self) -> bool {
+        self.corrected_builds.is_some()
+    }
+
+    /// Withdraws the builds with corrected rows, and accepts no further ones.
+    pub(super) fn reject_corrections(&mut self) {
+        for build in self.corrected_builds.take().into_iter().flatten() {
+            self.builders.remove(&build);
+            self.repeat_attempt(build.index);
+        }
+    }
+
+    /// Gives the next attempt at the shard `index` to the worker of the last, which still has its totals.
+    fn repeat_attempt(&mut self, index: u32) {
+        self.attempts
+            .entry(index)
+            .and_modify(|(count, time)| (*count, *time) = (count.saturating_sub(1), Duration::ZERO));
     }
 
     pub(super) fn set_peer_builds(&mut self, builds: &[ShardBuild]) {

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use duet_control::aggregation::AggregationEvent;
+use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, TotalQuery, Verification};
 use duet_control::{Event, ShardBuild, Task};
+use duet_dpf::Width;
 use duet_ledger::{BlobId, BlockBody, Manifest, Policy, Rules};
 use duet_model::Rule;
 use duet_protocol::{Round, UpdateOrigin, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
-use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, list_builds};
+use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_builds};
 
 /// Returns a harness with two workers that are building two shards, and a result of each build.
 fn start_builds() -> (Harness, [ShardBuild; 2]) {
@@ -38,7 +39,11 @@ fn store_blobs(harness: &mut Harness, blobs: &[BlobId]) {
 }
 
 fn store_build(harness: &mut Harness, builder: u64, build: &ShardBuild) {
-    harness.report_event(builder, AggregationEvent::Built(Box::new(build.clone())));
+    store_verified_build(harness, builder, build, Verification::Checksum);
+}
+
+fn store_verified_build(harness: &mut Harness, builder: u64, build: &ShardBuild, verification: Verification) {
+    harness.report_event(builder, AggregationEvent::Built(Box::new(build.clone()), verification));
     store_blobs(harness, &build.blobs);
 }
 
@@ -92,6 +97,41 @@ fn a_manifest_needs_two_copies_of_the_list_and_of_each_blob_of_each_build() {
         assert_eq!(find_manifest(&harness), None);
         harness.report_events(1, vec![Event::Stored(blob)]);
         assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+    }
+}
+
+#[test]
+fn a_corrected_build_counts_only_until_a_further_pass_is_requested_and_is_then_confirmed_by_its_builder() {
+    let (mut harness, builds) = start_builds();
+    let builder = harness.scheduler.get_directory().get_shard_owner(0, 0).unwrap().id;
+    let builder = (0..2).find(|number| create_registration(*number).session.worker == builder).unwrap();
+    let task = Task::Build { version: Version(1), index: 0, base: builds[0].base };
+    store_verified_build(&mut harness, builder, &builds[0], Verification::Correction);
+    harness.report_events(builder, vec![Event::TaskEnded(task)]);
+    store_build(&mut harness, 0, &builds[1]);
+    assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+
+    let widths = RowWidths::new(&[Some(Width::Bits32)]);
+    let query = TotalQuery { round: Round(0), shard_index: 1, kind: PassKind::Widened, widths };
+    harness.report_event(0, AggregationEvent::TotalRequested(query));
+    assert_eq!(find_manifest(&harness), None);
+    assert_eq!(list_builds(&harness.run_for(STEP_MS)), [(builder, task)]);
+    assert!(!harness.scheduler.get_plan().unwrap().accepts_corrections);
+    store_verified_build(&mut harness, builder, &builds[0], Verification::FurtherPass);
+    assert_eq!(find_manifest(&harness), Some(create_manifest(&builds)));
+}
+
+/// A new primary has seen no request, and gets the builds in any order.
+#[test]
+fn a_corrected_build_does_not_count_beside_one_that_took_a_further_pass() {
+    for verifications in
+        [[Verification::Correction, Verification::FurtherPass], [Verification::FurtherPass, Verification::Correction]]
+    {
+        let (mut harness, builds) = start_builds();
+        for (build, verification) in builds.iter().zip(verifications) {
+            store_verified_build(&mut harness, 0, build, verification);
+        }
+        assert_eq!(find_manifest(&harness), None, "{verifications:?}");
     }
 }
 

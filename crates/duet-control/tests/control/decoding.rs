@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use duet_control::aggregation::{AccumulatorReport, AggregationEvent, PassKind, RowWidths, TotalQuery};
+use duet_control::aggregation::{AccumulatorReport, AggregationEvent, PassKind, RowWidths, TotalQuery, Verification};
 use duet_control::{Conditions, Event, Registration, Scheduler, ShardBuild, Task, WorkerCommand};
 use duet_ledger::BlobId;
 use duet_protocol::{Round, Version};
@@ -25,7 +25,7 @@ fn the_scheduler_accepts_every_report_that_decodes() {
         Event::Aggregation(AggregationEvent::Evaluated(Round(3), 1)),
         Event::Aggregation(AggregationEvent::EvaluationFailed(Round(4), 0)),
         Event::Aggregation(AggregationEvent::TotalRequested(query)),
-        Event::Aggregation(AggregationEvent::Built(Box::new(build))),
+        Event::Aggregation(AggregationEvent::Built(Box::new(build), Verification::Checksum)),
         Event::Lost(blobs[1]),
         Event::Stored(blobs[0]),
         Event::TaskEnded(Task::Restore(blobs[0])),

@@ -46,7 +46,7 @@ impl EventQueue {
     /// Removes and returns the oldest events that fit in a report. Any others make the next report due.
     pub(super) fn take_batch(&self) -> Vec<Event> {
         let mut events = self.events.lock();
-        let is_build = |event: &Event| matches!(event, Event::Aggregation(AggregationEvent::Built(_)));
+        let is_build = |event: &Event| matches!(event, Event::Aggregation(AggregationEvent::Built(..)));
         let first_excess_build = (0..events.len()).filter(|&index| is_build(&events[index])).nth(MAX_BUILDS_PER_REPORT);
         let count = first_excess_build.unwrap_or(events.len()).min(MAX_EVENTS_PER_REPORT);
         if count < events.len() {
@@ -77,6 +77,7 @@ impl EventQueue {
 
 #[cfg(test)]
 mod tests {
+    use duet_control::aggregation::Verification;
     use futures::FutureExt;
 
     use super::*;
@@ -87,7 +88,7 @@ mod tests {
         for index in 0..2_000 {
             let (version, gram_sums) = (duet_protocol::Version(1), Some(Default::default()));
             let build = duet_control::ShardBuild { version, index, base: None, blobs: Vec::new(), gram_sums };
-            queue.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
+            queue.push(Event::Aggregation(AggregationEvent::Built(Box::new(build), Verification::Checksum)), false);
         }
         let size_bytes = duet_protocol::encode(&queue.take_batch()).len();
         assert!(size_bytes < duet_transport::MAX_CONTROL_MESSAGE_BYTES / 2, "size_bytes={size_bytes}");

@@ -1,5 +1,6 @@
 //! Rounds are published in time under one scripted fault. Each test also has a control run without that fault.
 
+mod corrections;
 mod unusable_workers;
 
 use std::sync::{Arc, OnceLock};

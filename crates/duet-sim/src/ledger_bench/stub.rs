@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::aggregation::{AggregationCommand, AggregationEvent, Assignment};
+use duet_control::aggregation::{AggregationCommand, AggregationEvent, Assignment, Verification};
 use duet_control::{
     Event, Registration, RoundStatus, Session, ShardBuild, Task, WorkerCommand, WorkerInfo, WorkerLoad,
 };
@@ -174,7 +174,8 @@ impl StubWorker {
                 let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash, has_reversal: false });
                 let blobs = Vec::from_iter(serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]));
                 let build = ShardBuild { version, index, base, blobs: blobs.clone(), gram_sums: None };
-                self.events.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
+                self.events
+                    .push(Event::Aggregation(AggregationEvent::Built(Box::new(build), Verification::Checksum)), false);
                 for blob in blobs {
                     self.store_blob(blob);
                     replica.store_blob(blob);

@@ -1,10 +1,11 @@
 //! Builds one shard of the next version from the preceding version and both operators' verified totals.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use duet_control::aggregation::{AggregationEvent, ShardVerifier, WidthHistory};
+use duet_control::aggregation::{AggregationEvent, ShardVerifier, Verification, WidthHistory};
 use duet_control::{BaseShard, Event, ShardBuild};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
@@ -53,7 +54,16 @@ pub(super) struct Builder {
     exchange: Exchange,
     bulk_slots: Semaphore,
     /// This worker's builds of the version that it last built.
-    builds: Mutex<Vec<ShardBuild>>,
+    builds: Mutex<Vec<(ShardBuild, Verification)>>,
+    /// The stored builds with corrected rows by their version and index, until that version is published.
+    corrected_builds: Mutex<BTreeMap<(Version, u32), CorrectedBuild>>,
+}
+
+/// What a further pass needs to confirm a build with corrected rows.
+struct CorrectedBuild {
+    build: ShardBuild,
+    /// The state before the correction.
+    verifier: ShardVerifier,
 }
 
 /// Lends rows to a [`Payload`], which cannot take over an allocation with their alignment.
@@ -77,6 +87,7 @@ impl Builder {
             exchange,
             bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
             builds: Mutex::default(),
+            corrected_builds: Mutex::default(),
         }
     }
 
@@ -91,17 +102,87 @@ impl Builder {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |builder: &Self| builder.generate_shard(index);
             let blob = self.compute.run_with(self, Priority::Publication, generate).await;
-            return self.store_build((version, index, None), vec![blob], None).await;
+            let build = ShardBuild { version, index, base: None, blobs: vec![blob.0], gram_sums: None };
+            return self.store_build(build, Verification::Checksum, vec![blob]).await;
         };
+        let corrected = self.corrected_builds.lock().remove(&(version, index));
+        if let Some(corrected) = corrected.filter(|corrected| corrected.build.base == Some(base))
+            && !self.exchange.accepts_corrections(round).await
+        {
+            return self.confirm_build(round, base, corrected).await;
+        }
         let history = self.load_history(round, index, base).await?;
-        let catalog_rows = self.identity.deployment.get_parameters().catalog_rows;
-        let predicted_widths =
-            history.widths.iter().map(|row| row.get_widths(round.get_input_version(), catalog_rows)[0]).collect();
-        let verifier = match base.upload_count {
-            0 => None,
-            _ => Some(self.exchange.verify_totals(round, index, predicted_widths).await?),
-        };
+        if base.upload_count == 0 {
+            return self.compute_build((round, index, base), history, None, Verification::Checksum).await.map(drop);
+        }
+        let predicted_widths = history.widths.iter().map(|row| row.get_widths(round.get_input_version())[0]).collect();
+        let mut verifier = self.exchange.open_first_totals(round, index, predicted_widths).await?;
+        let mut verification = Verification::Checksum;
+        if verifier.get_next_pass().is_some() {
+            if self.exchange.accepts_corrections(round).await {
+                let corrected;
+                (corrected, verifier) =
+                    self.compute.run(Priority::Publication, move || (verifier.correct_wraps(), verifier)).await;
+                if corrected.is_some() {
+                    let build =
+                        self.compute_build((round, index, base), history, corrected, Verification::Correction).await?;
+                    let entry = build.map(|build| ((version, index), CorrectedBuild { build, verifier }));
+                    self.corrected_builds.lock().extend(entry);
+                    return Ok(());
+                }
+            }
+            verifier = self.exchange.open_further_totals(round, index, verifier).await?;
+            verification = Verification::FurtherPass;
+        }
+        self.compute_build((round, index, base), history, Some(verifier), verification).await.map(drop)
+    }
 
+    /// Queues an event for each build of the latest version, so that a new primary need not repeat them. If
+    /// `version` is another one, it queues none.
+    pub(super) fn report_builds(&self, version: Option<Version>) {
+        for (build, verification) in self.builds.lock().iter() {
+            if version.is_none_or(|version| version == build.version) {
+                self.report_build(build.clone(), *verification);
+            }
+        }
+    }
+
+    /// Drops the totals of the versions before `next_version`.
+    pub(super) fn discard_totals(&self, next_version: Version) {
+        self.corrected_builds.lock().retain(|(version, _), _| *version >= next_version);
+    }
+
+    /// Takes the corrected rows of a build through a further pass, and builds the shard again only if that contradicts them.
+    async fn confirm_build(
+        self: &Arc<Self>,
+        round: Round,
+        base: BaseShard,
+        CorrectedBuild { build, verifier }: CorrectedBuild,
+    ) -> Result<()> {
+        let confirmed = self.exchange.open_further_totals(round, build.index, verifier.clone()).await?;
+        let compare = move || {
+            let is_equal = |corrected: ShardVerifier| corrected.list_changes().eq(confirmed.list_changes());
+            (verifier.correct_wraps().is_some_and(is_equal), confirmed)
+        };
+        let (is_confirmed, confirmed) = self.compute.run(Priority::Publication, compare).await;
+        if is_confirmed {
+            return self.store_build(build, Verification::FurtherPass, Vec::new()).await;
+        }
+        tracing::warn!(%round, build.index, "a further pass contradicts a corrected row");
+        let history = self.load_history(round, build.index, base).await?;
+        self.compute_build((round, build.index, base), history, Some(confirmed), Verification::FurtherPass)
+            .await
+            .map(drop)
+    }
+
+    /// Applies the changes of `verifier` to `base`, and returns the stored build, or `None` after a memory error.
+    async fn compute_build(
+        self: &Arc<Self>,
+        (round, index, base): (Round, u32, BaseShard),
+        history: ShardHistory,
+        verifier: Option<ShardVerifier>,
+        verification: Verification,
+    ) -> Result<Option<ShardBuild>> {
         let _slot = self.bulk_slots.acquire().await?;
         let inputs = self.load_inputs(round, index, base).await?;
         let apply = move |builder: &Self| {
@@ -110,21 +191,17 @@ impl Builder {
             (Fingerprint::from_bytes(&blobs[0].1) == expected, blobs, gram_sums)
         };
         let (is_correct, blobs, gram_sums) = self.compute.run_with(self, Priority::Publication, apply).await;
+        let (version, ids) = (round.get_output_version(), blobs.iter().map(|(id, _)| *id).collect());
+        let build = ShardBuild { version, index, base: Some(base), blobs: ids, gram_sums: None };
         if !is_correct {
             // A build without copies is repeated on another worker, and the publication then proves this one wrong.
             tracing::error!(%version, index, "a built shard is not its base plus the verified changes");
-            let blobs = blobs.into_iter().map(|(id, _)| id).collect();
-            self.report_build(ShardBuild { version, index, base: Some(base), blobs, gram_sums: None });
-            return Ok(());
+            self.report_build(build, verification);
+            return Ok(None);
         }
-        self.store_build((version, index, Some(base)), blobs, gram_sums?).await
-    }
-
-    /// Queues an event for each build of the latest version, so that a new primary need not repeat them. If
-    /// `version` is another one, it queues none.
-    pub(super) fn report_builds(&self, version: Option<Version>) {
-        let is_selected = |build: &&ShardBuild| version.is_none_or(|version| version == build.version);
-        self.builds.lock().iter().filter(is_selected).for_each(|build| self.report_build(build.clone()));
+        let build = ShardBuild { gram_sums: gram_sums?, ..build };
+        self.store_build(build.clone(), verification, blobs).await?;
+        Ok(Some(build))
     }
 
     fn generate_shard(&self, index: u32) -> (BlobId, Payload) {
@@ -268,24 +345,24 @@ impl Builder {
         }
     }
 
+    /// Reports `build`, and stores the copies of its `blobs`.
     async fn store_build(
         &self,
-        (version, index, base): (Version, u32, Option<BaseShard>),
+        build: ShardBuild,
+        verification: Verification,
         blobs: Vec<(BlobId, Payload)>,
-        gram_sums: Option<Arc<GramSums>>,
     ) -> Result<()> {
-        let build = ShardBuild { version, index, base, blobs: blobs.iter().map(|(id, _)| *id).collect(), gram_sums };
         {
             let mut builds = self.builds.lock();
-            builds.retain(|other| other.version == version && *other != build);
-            builds.push(build.clone());
+            builds.retain(|(other, _)| other.version == build.version && *other != build);
+            builds.push((build.clone(), verification));
         }
-        self.report_build(build);
+        self.report_build(build, verification);
         try_join_all(blobs.into_iter().map(|(id, bytes)| self.storage.store_copies(id, bytes))).await?;
         Ok(())
     }
 
-    fn report_build(&self, build: ShardBuild) {
-        self.events.push(Event::Aggregation(AggregationEvent::Built(Box::new(build))), false);
+    fn report_build(&self, build: ShardBuild, verification: Verification) {
+        self.events.push(Event::Aggregation(AggregationEvent::Built(Box::new(build), verification)), false);
     }
 }

@@ -57,49 +57,68 @@ impl Exchange {
         }
     }
 
-    /// Returns the verified changes of the shard in `round`, whose first pass had the `predicted_widths`.
-    pub(super) async fn verify_totals(
+    /// Opens the totals of the shard in the first pass of `round`, which had the `predicted_widths`.
+    pub(super) async fn open_first_totals(
         &self,
         round: Round,
         shard_index: u32,
         predicted_widths: Vec<Width>,
     ) -> Result<ShardVerifier> {
-        let mut verifier = match self.plans.wait_for_plan(round).await.has_first_pass {
-            false => ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; predicted_widths.len()]),
-            true => ShardVerifier::new(PassKind::Predicted, predicted_widths),
-        };
-        while let Some((kind, widths)) = verifier.get_next_pass() {
-            self.metrics.record_rows(kind, widths);
-            let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
-            // A further pass starts only when every shard has had its first, so a wait for one must hold no permit.
-            let row_count = if kind == PassKind::Predicted {
-                widths.len().min(MAX_PREDICTED_ROWS / MIN_CONCURRENT_SHARDS)
-            } else {
-                0
-            };
-            let _permit = self.predicted_rows.acquire_many(row_count as u32).await?;
-            let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
-                Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
-                    tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
-                    verifier.skip_predicted_pass();
-                    continue;
-                }
-                result => result?,
-            };
-            let [leader, helper] = if self.identity.party == Party::Leader { [own, peer] } else { [peer, own] };
-            let open_totals = move || {
-                verifier.handle_totals(&leader.totals, &helper.totals)?;
-                // Both operators use these bytes, so only an error in them would make both build a wrong shard.
-                ensure!(
-                    kind != PassKind::Replicated
-                        || [leader, helper].iter().all(|total| total.hash.is_some() && total.is_intact()),
-                    "a replicated total of round {round} does not have its hash"
-                );
-                Ok(verifier)
-            };
-            verifier = self.compute.run(Priority::Publication, open_totals).await?;
+        let row_count = predicted_widths.len();
+        if !self.plans.wait_for_plan(round).await.has_first_pass {
+            return Ok(ShardVerifier::new(PassKind::Replicated, vec![Width::Bits32; row_count]));
+        }
+        let permit_count = row_count.min(MAX_PREDICTED_ROWS / MIN_CONCURRENT_SHARDS);
+        let _permit = self.predicted_rows.acquire_many(permit_count as u32).await?;
+        self.open_totals(round, shard_index, ShardVerifier::new(PassKind::Predicted, predicted_widths)).await
+    }
+
+    /// Returns whether the wraps in `round` may be corrected. With noise they may not: an error in bit 8 of the sample
+    /// that goes into the checksum looks like a wrap.
+    pub(super) async fn accepts_corrections(&self, round: Round) -> bool {
+        self.identity.deployment.get_parameters().learning.noise.is_none()
+            && self.plans.wait_for_plan(round).await.accepts_corrections
+    }
+
+    /// Takes the rows that `verifier` has not verified through further passes. Those start only when every shard has had its
+    /// first, so the wait holds no permit.
+    pub(super) async fn open_further_totals(
+        &self,
+        round: Round,
+        shard_index: u32,
+        mut verifier: ShardVerifier,
+    ) -> Result<ShardVerifier> {
+        while verifier.get_next_pass().is_some() {
+            verifier = self.open_totals(round, shard_index, verifier).await?;
         }
         Ok(verifier)
+    }
+
+    /// Passes both operators' totals of its next pass to `verifier`.
+    async fn open_totals(&self, round: Round, shard_index: u32, mut verifier: ShardVerifier) -> Result<ShardVerifier> {
+        let (kind, widths) = verifier.get_next_pass().expect("a pass is needed");
+        self.metrics.record_rows(kind, widths);
+        let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
+        let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
+            Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
+                tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
+                verifier.skip_predicted_pass();
+                return Ok(verifier);
+            }
+            result => result?,
+        };
+        let [leader, helper] = if self.identity.party == Party::Leader { [own, peer] } else { [peer, own] };
+        let open_totals = move || {
+            verifier.handle_totals(&leader.totals, &helper.totals)?;
+            // Both operators use these bytes, so only an error in them would make both build a wrong shard.
+            ensure!(
+                kind != PassKind::Replicated
+                    || [leader, helper].iter().all(|total| total.hash.is_some() && total.is_intact()),
+                "a replicated total of round {round} does not have its hash"
+            );
+            Ok(verifier)
+        };
+        self.compute.run(Priority::Publication, open_totals).await
     }
 
     /// Fails after [`SUM_RETRY_TIMEOUT`] of failures under one plan. The loss of a member changes the plan sooner, so the

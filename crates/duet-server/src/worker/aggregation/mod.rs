@@ -117,6 +117,7 @@ impl Aggregator {
         self.first_pass.handle_status(next_version);
         self.further_passes.discard_rounds(is_published);
         self.totals.discard_rounds(is_published);
+        self.builder.discard_totals(next_version);
     }
 
     /// Drops all accumulators, because their uploads have gone to other workers.

@@ -89,7 +89,7 @@ impl Table {
             *shard.hash.lock() = hash;
             *shard.trailer.lock() = trailer.to_vec();
             let get_width = |row: &ServingRow, offset: usize| {
-                WidthHistory::decode(row.get_annotations()).get_widths(table.get_version(), memory.row_count())[offset]
+                WidthHistory::decode(row.get_annotations()).get_widths(table.get_version())[offset]
             };
             Ok([0, 1]
                 .map(|offset| RowWidths::new(&Vec::from_iter(rows.iter().map(|row| Some(get_width(row, offset)))))))
