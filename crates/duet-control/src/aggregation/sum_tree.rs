@@ -11,6 +11,9 @@ use crate::WorkerId;
 /// Up to this many workers all call each other directly.
 const MAX_SINGLE_GROUP_SIZE: usize = 12;
 
+/// A root reads up to this many accumulators itself. The groups' sums would add a step, and a quarter to the bytes.
+const MAX_DIRECT_SOURCES: usize = 24;
+
 /// One step of a sum, with the worker that performs it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SumNode {
@@ -25,16 +28,19 @@ pub struct SumTrees {
     /// Sorted, and not empty.
     workers: Vec<WorkerId>,
     group_count: usize,
+    /// Whether the caller takes new work. Otherwise it leaves most of its sums to the groups.
+    is_caller_active: bool,
 }
 
 impl SumTrees {
     /// Groups the sorted `workers` that take new work, together with `caller`.
     pub fn new(mut workers: Vec<WorkerId>, caller: WorkerId) -> Self {
-        if let Err(index) = workers.binary_search(&caller) {
+        let missing_index = workers.binary_search(&caller).err();
+        if let Some(index) = missing_index {
             workers.insert(index, caller);
         }
         let group_count = if workers.len() <= MAX_SINGLE_GROUP_SIZE { 1 } else { workers.len().isqrt() };
-        Self { workers, group_count }
+        Self { workers, group_count, is_caller_active: missing_index.is_none() }
     }
 
     /// Returns roots whose trees have no adder in common, so that one faulty worker cannot make two of them agree.
@@ -48,6 +54,9 @@ impl SumTrees {
 
     /// Returns the sums that `root` adds up, which cover `sources`. Every root has the same sources in its `i`th sum.
     pub fn list_inputs(&self, root: WorkerId, sources: &[Source]) -> Vec<SumNode> {
+        if sources.len() <= MAX_DIRECT_SOURCES && self.is_caller_active {
+            return vec![SumNode { adder: root, sources: sources.to_vec() }];
+        }
         let (root_group, position) = self.locate_worker(root);
         let get_adder = |group| if group == root_group { root } else { self.get_group(group)[position] };
         let mut nodes: Vec<_> =
@@ -86,6 +95,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn an_active_root_reads_a_few_accumulators_itself() {
+        let count_adders = |caller, source_count| {
+            let sources = Vec::from_iter((0..source_count).map(|id| Source { worker: WorkerId(id), digest: None }));
+            let trees = SumTrees::new((0..33).map(WorkerId).collect(), WorkerId(caller));
+            trees.list_inputs(WorkerId(caller), &sources).len()
+        };
+        assert_eq!([count_adders(0, 24), count_adders(0, 33), count_adders(40, 24)], [1, 5, 4]);
+    }
 
     proptest! {
         #[test]

@@ -35,6 +35,7 @@ impl PublicationGate {
 
     pub(super) fn set_enabled(&self, is_enabled: bool) {
         self.load.lock().is_gate_enabled = is_enabled;
+        self.idle_signal.notify_all();
     }
 
     pub(super) fn start_phone_job(&self) {
@@ -44,11 +45,6 @@ impl PublicationGate {
     pub(super) fn end_phone_job(&self) {
         self.load.lock().advance(Instant::now()).job_count -= 1;
         self.idle_signal.notify_all();
-    }
-
-    /// Returns whether a publication goes ahead of passes and scans.
-    pub(super) fn is_urgent(&self) -> bool {
-        self.load.lock().advance(Instant::now()).is_urgent()
     }
 
     /// Blocks the thread for at most [`SATURATION_THRESHOLD`] of uninterrupted busy time.

@@ -17,11 +17,8 @@ use tokio::time::sleep;
 use self::gate::PublicationGate;
 
 /// The name and the niceness of each [`Priority`]'s threads. A pass gets a third of a core beside an urgent publication.
-/// A thread cannot raise its priority again without privileges, so each level has its own.
+/// Other programs would starve a publication at any positive niceness, so only the gate makes it yield to phones.
 const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 3), ("fetch", 4)];
-/// Runs the publication jobs that start in a gap, below the pass which ends it. A job stays here when the publication
-/// becomes urgent, so a higher niceness would let other programs starve it.
-const BACKGROUND_POOL: (&str, i32) = ("background", 4);
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
@@ -43,10 +40,7 @@ pub(crate) struct Compute {
 }
 
 enum Executor {
-    Pools {
-        pools: Vec<Arc<ThreadPool>>,
-        background: Arc<ThreadPool>,
-    },
+    Pools(Vec<ThreadPool>),
     /// Runs each job on its caller's thread, between two of these delays.
     Inline(fn() -> Duration),
 }
@@ -59,11 +53,9 @@ impl Compute {
                 .thread_name(move |_| name.into())
                 .start_handler(move |_| lower_thread_priority(niceness))
                 .build()
-                .map(Arc::new)
         };
         let pools = POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?;
-        let executor = Executor::Pools { pools, background: create_pool(BACKGROUND_POOL)? };
-        Ok(Self { executor, gate: Arc::new(PublicationGate::new()), thread_count })
+        Ok(Self { executor: Executor::Pools(pools), gate: Arc::new(PublicationGate::new()), thread_count })
     }
 
     /// Returns the executor of a simulation, in which other tasks run during the delays before and after a job.
@@ -83,8 +75,8 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (pool, background) = match &self.executor {
-            Executor::Pools { pools, background } => (pools[priority as usize].clone(), background),
+        let pool = match &self.executor {
+            Executor::Pools(pools) => &pools[priority as usize],
             Executor::Inline(get_delay) => {
                 sleep(get_delay()).await;
                 let output = job();
@@ -107,11 +99,11 @@ impl Compute {
                     gate.end_phone_job();
                 });
             }
-            Priority::Publication if !gate.is_urgent() => background.spawn_fifo(move || {
+            Priority::Publication => pool.spawn_fifo(move || {
                 gate.wait_until_open();
-                if gate.is_urgent() { pool.spawn_fifo(run_job) } else { run_job() }
+                run_job();
             }),
-            Priority::Publication | Priority::Check => pool.spawn_fifo(run_job),
+            Priority::Check => pool.spawn_fifo(run_job),
         }
         receiver.await.expect("a job that panics aborts the process")
     }
@@ -140,22 +132,10 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_publication_job_has_at_least_the_priority_of_a_fetch() {
+    async fn a_publication_job_has_the_priority_of_other_programs() {
         let (compute, read_niceness) = (Compute::new(1).unwrap(), || rustix::process::nice(0).unwrap());
         let publication_niceness = compute.run(Priority::Publication, read_niceness).await;
+        assert_eq!(publication_niceness, read_niceness(), "the job yields to other programs");
         assert!(publication_niceness <= compute.run(Priority::Fetch, read_niceness).await, "{publication_niceness}");
-    }
-
-    mod known_issues {
-        use super::*;
-
-        #[tokio::test]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "the job yields to other programs")]
-        async fn a_publication_job_has_the_priority_of_other_programs() {
-            let (compute, read_niceness) = (Compute::new(1).unwrap(), || rustix::process::nice(0).unwrap());
-            let publication_niceness = compute.run(Priority::Publication, read_niceness).await;
-            assert_eq!(publication_niceness, read_niceness(), "the job yields to other programs");
-        }
     }
 }
