@@ -22,10 +22,9 @@ const MAX_QUEUE_TIME: Duration = Duration::from_hours(12);
 /// probably still charging, and fills the next rounds.
 const RESERVE: Window = Window { start_seconds: 0, width_seconds: 3600 };
 const RESERVE_STRIDE: u64 = 3;
-/// The time constant of the measured upload rate.
-const RATE_PERIOD: Duration = Duration::from_secs(5);
-/// The rate that is assumed until more is measured. One core takes about this many uploads a second at 2,000,000 rows.
-const MIN_UPLOAD_RATE: f64 = 25.0;
+/// Refused fetches return at least at this interval, so that an outage does not send phones away for long. One core takes
+/// an upload in about this time at 2,000,000 rows.
+const MAX_REFUSAL_INTERVAL: Duration = Duration::from_millis(40);
 
 /// `target_interval` is this worker's share of the target rate, as the time between two uploads. Zero means no target.
 #[derive(Default)]
@@ -33,9 +32,6 @@ pub struct Pacer {
     uploads: RateLimit,
     /// Uploads follow their starts by seconds, in which a spike would otherwise fill whole rounds.
     starts: RateLimit,
-    /// The number of uploads up to `counted_at`, each decayed with [`RATE_PERIOD`].
-    recent_upload_count: f64,
-    counted_at: Duration,
     deferred_sessions: VirtualQueue,
     deferral_count: u64,
     refused_fetches: VirtualQueue,
@@ -48,7 +44,6 @@ impl Pacer {
     /// Counts an acked upload.
     pub fn record_upload(&mut self, now: Duration, target_interval: Duration) {
         self.uploads.add_event(now, target_interval);
-        (self.recent_upload_count, self.counted_at) = (self.count_recent_uploads(now) + 1.0, now);
     }
 
     /// Returns the advice for a phone that is about to start a session.
@@ -65,24 +60,14 @@ impl Pacer {
         Self::WITHOUT_DEFERRAL
     }
 
-    /// Returns the window for a phone whose fetch is refused because the cluster is overloaded.
-    pub fn refuse_fetch(&mut self, now: Duration) -> Window {
-        self.refused_fetches.add_phone(now, self.get_upload_interval(now))
+    /// Returns the window for a phone whose fetch is refused by a worker that can answer one in each `fetch_interval`.
+    pub fn refuse_fetch(&mut self, now: Duration, fetch_interval: Duration) -> Window {
+        self.refused_fetches.add_phone(now, fetch_interval.min(MAX_REFUSAL_INTERVAL))
     }
 
     /// Returns the time that this worker needs for the phones whose fetches it has refused.
     pub fn get_refusal_delay(&self, now: Duration) -> Duration {
         self.refused_fetches.drained_at.saturating_sub(now)
-    }
-
-    /// Returns the recent mean time between two acks.
-    pub fn get_upload_interval(&self, now: Duration) -> Duration {
-        let upload_rate = MIN_UPLOAD_RATE.max(self.count_recent_uploads(now) / RATE_PERIOD.as_secs_f64());
-        Duration::from_secs_f64(upload_rate.recip())
-    }
-
-    fn count_recent_uploads(&self, now: Duration) -> f64 {
-        self.recent_upload_count * (-now.saturating_sub(self.counted_at).div_duration_f64(RATE_PERIOD)).exp()
     }
 }
 
@@ -136,13 +121,12 @@ mod tests {
     }
 
     #[test]
-    fn the_window_widens_with_the_refusals_and_narrows_with_the_upload_rate() {
-        for (upload_count, expected_seconds) in [(0, 40), (500, 10)] {
+    fn the_window_widens_with_the_refusals_and_narrows_with_the_fetch_rate() {
+        for (fetch_interval, expected_seconds) in [(SECOND, 40), (SECOND / 100, 10)] {
             let mut pacer = Pacer::default();
-            (0..upload_count).for_each(|_| pacer.record_upload(SECOND, Duration::ZERO));
-            let window = (0..1000).map(|_| pacer.refuse_fetch(SECOND)).last().unwrap();
+            let window = (0..1000).map(|_| pacer.refuse_fetch(SECOND, fetch_interval)).last().unwrap();
             assert_eq!(window, Window { start_seconds: expected_seconds / 2, width_seconds: expected_seconds + 1 });
-            assert_eq!(pacer.refuse_fetch(60 * SECOND), Window { start_seconds: 0, width_seconds: 1 });
+            assert_eq!(pacer.refuse_fetch(60 * SECOND, fetch_interval), Window { start_seconds: 0, width_seconds: 1 });
         }
     }
 }

@@ -160,6 +160,8 @@ type Labels<const N: usize> = [(&'static str, String); N];
 pub(crate) struct WorkerMetrics {
     requests: Family<Labels<2>, Counter>,
     request_duration: Family<Labels<1>, Histogram>,
+    stage_duration: Family<Labels<1>, Histogram>,
+    concurrency_limit: Family<Labels<1>, Gauge>,
     batch_size: Family<Labels<1>, Histogram>,
     pub(crate) evaluated_uploads: Counter,
     evaluated_rows: Family<Labels<2>, Counter>,
@@ -203,6 +205,16 @@ impl WorkerMetrics {
                 "request_duration_seconds",
                 "The time from a request's last byte to its successful response",
                 Family::new_with_constructor(create_histogram),
+            ),
+            stage_duration: monitor.register_metric(
+                "stage_duration_seconds",
+                "The time of each stage of a batch of fetches or uploads, with its queues",
+                Family::new_with_constructor(create_histogram),
+            ),
+            concurrency_limit: monitor.register_metric(
+                "concurrency_limit",
+                "The fetches or uploads that this worker may have in progress",
+                Family::default(),
             ),
             batch_size: monitor.register_metric(
                 "batch_size",
@@ -289,6 +301,17 @@ impl WorkerMetrics {
     pub(crate) fn record_batch(&self, kind: &str, key_count: usize) {
         tracing::trace!(pass_kind = %kind, key_count, "ran a pass");
         self.batch_size.get_or_create(&[("kind", kind.to_owned())]).observe(key_count as f64);
+    }
+
+    pub(crate) fn record_window(&self, kind: &str, limit: usize) {
+        self.concurrency_limit.get_or_create(&[("kind", kind.to_owned())]).set(limit as i64);
+    }
+
+    /// Awaits `future`, and records its duration as that of `stage`.
+    pub(crate) async fn time_stage<T>(&self, stage: &str, future: impl Future<Output = T>) -> T {
+        let (start_time, output) = (tokio::time::Instant::now(), future.await);
+        self.stage_duration.get_or_create(&[("stage", stage.to_owned())]).observe(start_time.elapsed().as_secs_f64());
+        output
     }
 
     pub(crate) fn record_failed_check(&self, check: &str) {

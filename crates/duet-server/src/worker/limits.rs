@@ -15,7 +15,7 @@ const MEMORY_BYTES_PER_ROW: u64 = 500;
 /// replicated one), their layouts, and the totals that the other operator has yet to read.
 const MEMORY_BYTES_PER_WIDE_ROW: u64 = 2000;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
-/// About 1,400 uploads at 2,000,000 rows.
+/// For each thread. About 1,400 uploads at 2,000,000 rows.
 const MAX_BODY_BYTES: u64 = 256 * MIB;
 /// 340 trees at 2,000,000 rows. A tree is kept for the 1 to 2 s between a fetch and its upload.
 const MIN_TREE_BYTES: u64 = 16 * MIB;
@@ -23,8 +23,10 @@ const MAX_TREE_BYTES: u64 = 512 * MIB;
 /// A relayed upload takes this much, with its opened key.
 const RELAYED_REQUEST_BYTES: u64 = 400 << 10;
 const MIN_RELAYED_REQUESTS: u64 = 256;
+/// For each thread.
 const MAX_RELAYED_REQUESTS: u64 = 1024;
 const MIN_CONNECTIONS: u64 = 1024;
+/// For each thread.
 const MAX_CONNECTIONS: u64 = 16_384;
 /// An idle connection takes about 30 KB, and one that receives a request fills two more buffers.
 const CONNECTION_BYTES: u64 = 64 << 10;
@@ -42,7 +44,7 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    /// The limits on a machine with plenty of everything.
+    /// The limits of one thread on a machine with plenty of everything.
     pub(super) const MAX: Self = Self {
         connection_count: MAX_CONNECTIONS as usize,
         body_bytes: MAX_BODY_BYTES as usize,
@@ -52,7 +54,7 @@ impl Limits {
 
     /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum. That is the minimum for wide
     /// rows if the worker has it, because the rule can change while it runs.
-    pub(super) fn derive(resources: &Resources, parameters: &Parameters) -> Result<Self> {
+    pub(super) fn derive(resources: &Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
         let spare_bytes = compute_spare_bytes(resources, parameters, Rule::AppSupplied)
             .or_else(|_| compute_spare_bytes(resources, parameters, parameters.learning.rule))?;
         let descriptor_count = resources.descriptor_count;
@@ -60,14 +62,14 @@ impl Limits {
             descriptor_count >= MIN_DESCRIPTORS,
             "a worker needs at least {MIN_DESCRIPTORS} descriptors, but the limit on open files (ulimit -n) is {descriptor_count}"
         );
-        let share_bytes = spare_bytes / 4;
-        let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(MAX_CONNECTIONS);
+        let (share_bytes, thread_count) = (spare_bytes / 4, thread_count as u64);
+        let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(thread_count * MAX_CONNECTIONS);
         let relayed_request_count = MIN_RELAYED_REQUESTS + share_bytes / 2 / RELAYED_REQUEST_BYTES;
         Ok(Self {
             connection_count: connection_count.min(descriptor_count / 2) as usize,
-            body_bytes: (MIN_BODY_BYTES + share_bytes).min(MAX_BODY_BYTES) as usize,
+            body_bytes: (MIN_BODY_BYTES + share_bytes).min(thread_count * MAX_BODY_BYTES) as usize,
             tree_bytes: (MIN_TREE_BYTES + share_bytes / 2).min(MAX_TREE_BYTES) as usize,
-            relayed_request_count: relayed_request_count.min(MAX_RELAYED_REQUESTS) as usize,
+            relayed_request_count: relayed_request_count.min(thread_count * MAX_RELAYED_REQUESTS) as usize,
         })
     }
 }
@@ -111,14 +113,14 @@ mod tests {
     }
 
     fn derive_limits(memory_bytes: u64, descriptor_count: u64) -> Result<Limits> {
-        Limits::derive(&create_resources(memory_bytes, descriptor_count), &create_parameters())
+        Limits::derive(&create_resources(memory_bytes, descriptor_count), &create_parameters(), 1)
     }
 
     #[test]
     fn wide_rows_raise_the_minimum() {
         let mut parameters = create_parameters();
         parameters.learning.rule = Rule::AppSupplied;
-        let message = Limits::derive(&create_resources(REQUIRED_BYTES, 1024), &parameters).unwrap_err().to_string();
+        let message = Limits::derive(&create_resources(REQUIRED_BYTES, 1024), &parameters, 1).unwrap_err().to_string();
         assert!(message.contains("at least 4263 MiB"), "{message}");
     }
 
@@ -143,7 +145,7 @@ mod tests {
             let row_bytes =
                 2 * SERVING_ROW_BYTES + 2 * Width::Bits8.get_total_bytes() + Width::Bits32.get_total_bytes();
             let memory_bytes = row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
-            let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters);
+            let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters, 1);
             assert!(
                 result.is_err(),
                 "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators"
@@ -158,6 +160,12 @@ mod tests {
         let expected =
             Limits { connection_count: 2048, body_bytes: 128 << 20, tree_bytes: 48 << 20, relayed_request_count: 337 };
         assert_eq!(derive_limits(REQUIRED_BYTES + 256 * MIB, 20_000).unwrap(), expected);
+    }
+
+    #[test]
+    fn the_maximums_grow_with_the_threads() {
+        let limits = Limits::derive(&create_resources(u64::MAX, u64::MAX), &create_parameters(), 4).unwrap();
+        assert_eq!((limits.connection_count, limits.body_bytes, limits.relayed_request_count), (65_536, 1 << 30, 4096));
     }
 
     #[test]

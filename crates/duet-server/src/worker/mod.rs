@@ -90,7 +90,7 @@ const CATALOG_BUFFER_COUNT: usize = 3;
 /// Runs a worker until a listener fails, or the rule in force requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
-    let phone_limits = Limits::derive(&options.resources, deployment.get_parameters())?;
+    let phone_limits = Limits::derive(&options.resources, deployment.get_parameters(), options.thread_count)?;
     let Limits { connection_count, body_bytes, tree_bytes, relayed_request_count } = phone_limits;
     tracing::info!(
         max_connections = connection_count,

@@ -1,7 +1,6 @@
-//! Runs this worker's [`Pacer`] on its share of the target rate, and measures its backlog of uploads.
+//! Runs this worker's [`Pacer`] on its share of the target rate.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use duet_control::{Member, Pacer};
@@ -10,24 +9,16 @@ use duet_transport::Side;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::admission::AdmissionControl;
 use super::view::View;
 use super::{Identity, Shared};
 
 pub(crate) struct PhonePacer {
     identity: Arc<Identity>,
     view: Arc<View>,
+    admission: Arc<AdmissionControl>,
     start_time: Instant,
     pacer: Mutex<Pacer>,
-    waiting_count: AtomicU32,
-}
-
-/// Counts an upload as waiting for the cluster until it is dropped.
-pub(super) struct WaitingUpload<'a>(&'a AtomicU32);
-
-impl Drop for WaitingUpload<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 impl PhonePacer {
@@ -36,20 +27,18 @@ impl PhonePacer {
         Self {
             identity,
             view,
+            admission: shared.admission.clone(),
             start_time: Instant::now(),
             pacer: Mutex::default(),
-            waiting_count: AtomicU32::default(),
         }
     }
 
-    pub(super) fn add_waiting_upload(&self) -> WaitingUpload<'_> {
-        self.waiting_count.fetch_add(1, Ordering::Relaxed);
-        WaitingUpload(&self.waiting_count)
+    pub(super) fn add_waiting_upload(&self) -> impl Drop {
+        self.admission.upload_window.add_request()
     }
 
-    /// Returns the time until the waiting uploads are acked, whichever stage holds them up.
     pub(super) fn estimate_upload_delay(&self) -> Duration {
-        self.pacer.lock().get_upload_interval(self.start_time.elapsed()) * self.waiting_count.load(Ordering::Relaxed)
+        self.admission.upload_window.estimate_delay()
     }
 
     pub(super) fn record_upload(&self) {
@@ -63,7 +52,8 @@ impl PhonePacer {
     }
 
     pub(super) fn refuse_fetch(&self) -> Window {
-        self.pacer.lock().refuse_fetch(self.start_time.elapsed())
+        let fetch_interval = self.admission.fetch_window.get_interval();
+        self.pacer.lock().refuse_fetch(self.start_time.elapsed(), fetch_interval)
     }
 
     pub(super) fn get_refusal_delay(&self) -> Duration {

@@ -9,8 +9,8 @@ use duet_protocol::http::{FETCH_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
 use duet_protocol::token::issue_token;
 use duet_protocol::{Party, Request, Secret, SigningKey, Version, hash_bytes, join_tokens};
 use duet_server::api::{GetTotal, RelaySegment};
-use duet_transport::{Method, Role};
-use futures::{FutureExt, StreamExt, stream};
+use duet_transport::{Method, Role, RpcError};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -84,14 +84,18 @@ fn hedged_calls_do_not_multiply_the_writes_of_saturated_disks() {
     });
 }
 
-/// No relay is answered, so 100 uploads are a constant backlog of 4 s. A fetch that is admitted fails for its empty body.
+/// Relays hang twice. The second time, uploads fill two windows, so the backlog is the duration of the hang. A fetch
+/// that is admitted fails for its empty body.
 #[test]
 fn a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones() {
     assert_within_limit("refusals after a wait of 40 s", 0, |directory, has_trigger| {
         let options = Options { phone_count: 0, ..Options::default() };
         let mut scenario = Scenario::start_with_carrier(directory, options, |endpoint, call| {
             match call.method_name == RelaySegment::NAME {
-                true => std::future::pending().boxed(),
+                true if get_time().as_secs() >= 40 => std::future::pending().boxed(),
+                true => sleep(Duration::from_millis(11_500).saturating_sub(get_time()))
+                    .map(|()| Err(RpcError::Failed("injected failure".into())))
+                    .boxed(),
                 false => endpoint.send(Message::Rpc(call)).boxed(),
             }
         });
@@ -113,24 +117,23 @@ fn a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones() {
             let deployment = &topology.deployment;
             let (shares, _) = duet_dpf::generate_update(deployment.get_catalog(), &[], &mut rand::rng()).unwrap();
             let upload = Request::seal_upload(deployment, &keys, &key, Version(0), &shares, &mut rand::rng()).unwrap();
-            let uploads = stream::iter(2..)
-                .map(|device_index| send_request(device_index, UPLOAD_PATH, Some(upload.as_bytes().clone())))
-                .buffer_unordered(if has_trigger { 100 } else { 1 });
+            let start_uploads = |upload_count| {
+                for device_index in (2..).take(if has_trigger { upload_count } else { 1 }) {
+                    tokio::spawn(send_request(device_index, UPLOAD_PATH, Some(upload.as_bytes().clone())));
+                }
+            };
             let is_refused = |device_index| {
                 send_request(device_index, FETCH_PATH, Some(Default::default()))
                     .map(|response| response.unwrap_err().to_string().contains("overloaded"))
             };
-            let count_refusals = async {
-                sleep(Duration::from_secs(1)).await;
-                assert_eq!(is_refused(0).await, has_trigger);
-                sleep(Duration::from_secs(40)).await;
-                assert_eq!(is_refused(1).await, has_trigger);
-                u64::from(is_refused(0).await)
-            };
-            tokio::select! {
-                refusal_count = count_refusals => refusal_count,
-                _ = uploads.count() => unreachable!("the stream is infinite"),
-            }
+            start_uploads(200);
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(is_refused(0).await, has_trigger);
+            sleep(Duration::from_millis(36_400)).await;
+            start_uploads(64);
+            sleep(Duration::from_millis(3600)).await;
+            assert_eq!(is_refused(1).await, has_trigger);
+            u64::from(is_refused(0).await)
         });
         scenario.run_for(45);
         task.now_or_never().expect("the fetches are answered").unwrap()

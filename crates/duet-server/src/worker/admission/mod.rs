@@ -26,7 +26,7 @@ use self::outcomes::OutcomeMonitor;
 use self::refusals::{RefusalLog, compute_priority};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
-use self::window::UploadWindow;
+pub(super) use self::window::{BatchPermit, Window};
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;
@@ -52,7 +52,8 @@ pub(super) struct AdmissionControl {
     response_budget: Arc<Budget>,
     public_reads: Semaphore,
     relays: Semaphore,
-    pub(super) upload_window: UploadWindow,
+    pub(super) upload_window: Arc<Window>,
+    pub(super) fetch_window: Arc<Window>,
     max_relayed_requests: usize,
     pub(super) trees: TreeCache,
 }
@@ -88,7 +89,8 @@ impl AdmissionControl {
             buffers: BufferPool::new(limits.body_bytes / 4),
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
             public_reads: Semaphore::new(MAX_PUBLIC_READS),
-            upload_window: UploadWindow::default(),
+            upload_window: Arc::default(),
+            fetch_window: Arc::default(),
             relays: Semaphore::new(limits.relayed_request_count),
             max_relayed_requests: limits.relayed_request_count,
             trees: TreeCache::new(limits.tree_bytes),

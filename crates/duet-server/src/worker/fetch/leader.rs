@@ -10,18 +10,18 @@ use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, Version, encode};
 use duet_transport::Side;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Fetcher;
 use super::tables::VERSION_TIMEOUT;
 use crate::Failure;
 use crate::api::{ForwardFetch, RelayFetches};
-use crate::worker::batching::{Job, respond_to_failures};
+use crate::worker::admission::BatchPermit;
+use crate::worker::batching::{Job, fail_batch, respond_to_failures};
 use crate::worker::keyring::Token;
 
-/// One batch is scanned while others wait for the helper.
-pub(super) const BATCH_SLOTS: usize = 3;
+/// The batches that may wait for the helper to load a version.
+pub(super) const NEW_VERSION_SLOTS: usize = 3;
 /// A scan reads the whole table, at about 40 ns a row however few keys it serves. Waiting this long for each row and
 /// thread keeps that fixed cost near 2% of the worker's cores, until [`MAX_LINGER`] limits it.
 const LINGER_PER_ROW: Duration = Duration::from_nanos(2000);
@@ -42,7 +42,7 @@ impl Fetcher {
     }
 
     pub(crate) fn estimate_queue_delay(&self) -> Duration {
-        self.queue.estimate_delay()
+        self.admission.fetch_window.estimate_delay()
     }
 
     /// Returns the encoded response to `request`. A worker that is cut off hears of no cordon, so it ends the fetch itself.
@@ -79,37 +79,37 @@ impl Fetcher {
 
     async fn queue_fetch(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         self.tables.wait_for_version(request.get_header().version).await?;
+        let _request = self.admission.fetch_window.add_request();
         self.queue.process_request(request, token).await
     }
 
     pub(crate) async fn run_fetches(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
-        let slots = Arc::new(Semaphore::new(BATCH_SLOTS));
+        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
+        let window = &self.admission.fetch_window;
+        // A scan needs larger batches than a pass does.
+        window.set_target(2 * rows_per_thread, Duration::ZERO);
         loop {
-            let (jobs, slot) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_linger(), &slots).await?;
-            tokio::spawn(self.clone().process_fetches(jobs, slot));
+            let (jobs, permit) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_linger(rows_per_thread)).await?;
+            self.metrics.record_window("fetch", window.get_status().limit);
+            tokio::spawn(self.clone().process_fetches(jobs, permit));
         }
     }
 
-    fn get_linger(&self) -> Duration {
-        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
+    fn get_linger(&self, rows_per_thread: u32) -> Duration {
         let is_saturated =
             self.view.get_role() == WorkerRole::Serving && (self.utilization_meter)() >= SATURATED_UTILIZATION_PERCENT;
         (LINGER_PER_ROW * rows_per_thread).min(if is_saturated { SATURATED_MAX_LINGER } else { MAX_LINGER })
     }
 
-    async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
+    async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, permit: BatchPermit) {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.keyring.open_requests(requests, Self::open_fetch).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
         let (new_version_fetches, other_fetches): (Vec<_>, Vec<_>) = (jobs.into_iter())
             .zip(opened.into_iter().map(|(key, _)| key))
             .partition(|(job, _)| self.may_helper_lack_version(job.request.get_header().version));
-        let answer_other_fetches = async {
-            self.answer_fetches(other_fetches).await;
-            drop(slot);
-        };
-        futures::future::join(answer_other_fetches, self.answer_new_version_fetches(new_version_fetches)).await;
+        tokio::join!(self.answer_fetches(other_fetches, permit), self.answer_new_version_fetches(new_version_fetches));
     }
 
     /// Returns whether `version` is this worker's newest, and the helper is not known to serve it.
@@ -119,35 +119,47 @@ impl Fetcher {
             && self.view.get_status().is_ok_and(|status| Some(version) > status.serving_version)
     }
 
-    /// Answers `fetches` in a separate slot, so that their wait for the helper delays no other fetch.
+    /// Answers `fetches` outside the window, so that their wait for the helper delays no other fetch.
     async fn answer_new_version_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>) {
         if fetches.is_empty() {
             return;
         }
-        if let Ok(_slot) = timeout(VERSION_TIMEOUT, self.new_version_slots.acquire()).await {
-            return self.answer_fetches(fetches).await;
-        }
-        let failure = Failure::new(ErrorCode::Unavailable, "the helper does not yet serve the required version");
-        fetches.into_iter().for_each(|(job, _)| job.respond(Err(failure.clone())));
+        let (jobs, keys): (Vec<_>, Vec<_>) = fetches.into_iter().unzip();
+        let result = match timeout(VERSION_TIMEOUT, self.new_version_slots.acquire()).await {
+            Ok(_slot) => self.compute_responses(&jobs, keys).await,
+            Err(_) => Err(Failure::new(ErrorCode::Unavailable, "the helper does not yet serve the required version")),
+        };
+        let responses = result.unwrap_or_else(|failure| vec![Err(failure); jobs.len()]);
+        jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response));
     }
 
-    async fn answer_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>) {
+    async fn answer_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>, permit: BatchPermit) {
         if fetches.is_empty() {
             return;
         }
         let (jobs, keys): (Vec<_>, Vec<_>) = fetches.into_iter().unzip();
+        let responses = match self.compute_responses(&jobs, keys).await {
+            Ok(responses) => Vec::from_iter(jobs.into_iter().zip(responses)),
+            Err(failure) => return fail_batch(jobs, permit, &failure),
+        };
+        let (window, hold_start) = (&self.admission.upload_window, Instant::now());
+        let release = window.pace_answers(responses, permit.get_deadline(), |(job, response)| job.respond(response));
+        self.metrics.time_stage("fetch_hold", release).await;
+        permit.record_success(hold_start.elapsed());
+    }
+
+    async fn compute_responses(
+        self: &Arc<Self>,
+        jobs: &[Job],
+        keys: Vec<FetchKey>,
+    ) -> Result<Vec<Result<Vec<u8>, Failure>>, Failure> {
         let keys = Arc::new(keys);
-        let mut result = self.answer_with_helper(&jobs, &keys, false).await;
-        if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::UnknownVersion) {
+        match self.answer_with_helper(jobs, &keys, false).await {
             // The helper has moved on to a newer version.
-            result = self.answer_with_helper(&jobs, &keys, true).await;
-        }
-        match result {
-            Ok(responses) => {
-                self.admission.upload_window.wait_for_capacity(self.compute.thread_count).await;
-                jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response));
+            Err(failure) if failure.code == ErrorCode::UnknownVersion => {
+                self.answer_with_helper(jobs, &keys, true).await
             }
-            Err(failure) => jobs.into_iter().for_each(|job| job.respond(Err(failure.clone()))),
+            result => result,
         }
     }
 
@@ -175,8 +187,9 @@ impl Fetcher {
         };
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
         let ((_, helper_answers), answers) = tokio::try_join!(
-            self.network.call_least_busy(Side::Peer, helpers, request, jobs.len()),
-            self.scan_table(table, keys.clone())
+            self.metrics
+                .time_stage("fetch_relay", self.network.call_least_busy(Side::Peer, helpers, request, jobs.len())),
+            self.metrics.time_stage("fetch_scan", self.scan_table(table, keys.clone()))
         )?;
         self.helper_version.fetch_max(version.record.version.0, Ordering::Relaxed);
         let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {

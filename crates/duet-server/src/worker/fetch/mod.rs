@@ -60,7 +60,7 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     pub(crate) fn new(shared: &Shared, network: Arc<Network>, tables: Arc<ServingTables>) -> Self {
-        let (queue, batches) = create_queue();
+        let (queue, batches) = create_queue(&shared.admission.fetch_window);
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
@@ -72,7 +72,7 @@ impl Fetcher {
             network,
             tables,
             helper_version: AtomicU64::new(0),
-            new_version_slots: Semaphore::new(leader::BATCH_SLOTS),
+            new_version_slots: Semaphore::new(leader::NEW_VERSION_SLOTS),
             queue,
             batches: Mutex::new(batches),
         }

@@ -68,7 +68,7 @@ pub(crate) struct Ingest {
 
 impl Ingest {
     pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>, aggregator: &Aggregator) -> Self {
-        let (queue, batches) = create_queue();
+        let (queue, batches) = create_queue(&shared.admission.upload_window);
         Self {
             identity: shared.identity.clone(),
             evaluator: shared.evaluator.clone(),

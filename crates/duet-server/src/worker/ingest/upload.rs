@@ -10,7 +10,6 @@ use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdic
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{OutcomeQuery, Request, Version};
 use duet_transport::{RpcError, Side};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Ingest;
@@ -18,7 +17,8 @@ use super::ack::create_unknown_version_failure;
 use super::delegation::StartedChecks;
 use crate::api::{CheckTranscript, FinishRelay, HelperMessage, LeaderMessage, RelayResult, RelaySegment, Submit};
 use crate::primary::create_backoff;
-use crate::worker::batching::{Job, respond_to_failures};
+use crate::worker::admission::BatchPermit;
+use crate::worker::batching::{Job, fail_batch, respond_to_failures};
 use crate::worker::compute::Priority;
 use crate::worker::keyring::{Token, authenticate_request};
 use crate::worker::storage::create_disk_full_failure;
@@ -28,8 +28,6 @@ use crate::{Failure, Segment};
 const SEGMENT_ROWS_PER_CORE: usize = 32_000_000;
 /// A smaller segment wastes calls and syncs, and a larger one takes too long to send.
 const SEGMENT_UPLOADS: (usize, usize) = (16, 32);
-/// Enough uploads to keep the checks, the disks and the link to the helper busy at once.
-const MAX_STORING_UPLOADS: usize = 192;
 /// The helper answers at once, unless it has a failed check confirmed.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -99,40 +97,45 @@ impl Ingest {
 
     pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
+        let rows_per_thread = self.evaluator.catalog().row_count().div_ceil(self.compute.thread_count as u32);
         let upload_count =
-            SEGMENT_ROWS_PER_CORE * self.compute.thread_count / self.evaluator.catalog().row_count() as usize;
-        let upload_count = upload_count.clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
-        let slots = Arc::new(Semaphore::new(MAX_STORING_UPLOADS / upload_count));
+            (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
+        let window = &self.admission.upload_window;
         loop {
-            let (jobs, slot) = batches.gather_batch(upload_count, || self.view.get_batch_interval(), &slots).await?;
-            tokio::spawn(self.clone().process_uploads(jobs, slot));
+            let (jobs, permit) = batches.gather_batch(upload_count, || self.view.get_batch_interval()).await?;
+            // The screening and the submission each wait for half a batch interval at a gateway.
+            window.set_target(rows_per_thread, self.view.get_batch_interval());
+            self.metrics.record_window("upload", window.get_status().limit);
+            tokio::spawn(self.clone().process_uploads(jobs, permit));
         }
     }
 
-    async fn process_uploads(self: Arc<Self>, jobs: Vec<Job>, slot: OwnedSemaphorePermit) {
+    async fn process_uploads(self: Arc<Self>, jobs: Vec<Job>, permit: BatchPermit) {
         // The segment's epoch must not be later than the status that accepts its HPKE keys.
         let epoch = self.view.get_status().map_or(0, |status| status.epoch);
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.open_uploads(requests).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
-        let (jobs, opened) = self.screen_uploads(jobs, opened).await;
+        let (jobs, opened) = self.metrics.time_stage("upload_screening", self.screen_uploads(jobs, opened)).await;
         if jobs.is_empty() {
             return;
         }
-        let window_guard = self.admission.upload_window.add_uploads(jobs.len());
         let stored = tokio::select! {
             result = self.store_segment(epoch, &jobs, opened.into_iter().map(|upload| upload.key).collect()) => result,
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
-        drop((slot, window_guard));
         let (result, outcomes) = match stored {
-            Ok(stored) => (self.submit_segment(stored.submission).await, stored.outcomes),
+            Ok(stored) => (
+                self.metrics.time_stage("upload_submission", self.submit_segment(stored.submission)).await,
+                stored.outcomes,
+            ),
             Err(failure) => (Err(failure), Vec::new()),
         };
         let result = match result {
             Ok(result) => result,
-            Err(failure) => return jobs.into_iter().for_each(|job| job.respond(Err(failure.clone()))),
+            Err(failure) => return fail_batch(jobs, permit, &failure),
         };
+        permit.record_success(Duration::ZERO);
         let responses = jobs.into_iter().zip(&result.verdicts).zip(outcomes).map(async |((job, verdict), outcome)| {
             let response = match (outcome, *verdict) {
                 (Err(failure), _) => Err(failure),
@@ -175,10 +178,12 @@ impl Ingest {
         let fingerprints = self.list_fingerprints(&base_versions).await?;
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, fingerprints, round };
         let (checks, messages) = tokio::try_join!(
-            self.store_and_evaluate(&segment, (keys, base_versions), round),
-            self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len())
+            self.metrics
+                .time_stage("upload_evaluation", self.store_and_evaluate(&segment, (keys, base_versions), round)),
+            self.metrics
+                .time_stage("upload_relay", self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len()))
         )?;
-        self.finish_checks(segment.id, jobs, checks, messages).await
+        self.metrics.time_stage("upload_checks", self.finish_checks(segment.id, jobs, checks, messages)).await
     }
 
     /// Exchanges the other two messages of each check with `helper`, which has sent `helper_messages`.
