@@ -63,11 +63,11 @@ impl Catalog {
         HEADER_BYTES + self.update_shape().count_packed_bytes(SENT_WORD_COUNT) + size_of::<Nonce>() + payload_bytes
     }
 
-    /// Returns the size of the secret share of an update key for `party`.
+    /// Returns the size of the secret share of an update key for `party`. Only the checks need more than its root.
     pub fn update_secret_bytes(&self, party: Party) -> usize {
         match party {
-            Party::Leader => size_of::<Seed>() + PROOF_BYTES,
-            Party::Helper => size_of::<Seed>() + DEALT_BYTES,
+            Party::Leader => size_of::<Seed>() + PROOF_BYTES + DEALT_BYTES,
+            Party::Helper => size_of::<Seed>(),
         }
     }
 

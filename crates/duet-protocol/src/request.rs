@@ -2,6 +2,11 @@
 //!
 //! The encoding is the version byte, the header, the public share, the leader's sealed share, the helper's sealed share
 //! and the device's signature. Every length follows from the catalog size, so there are no length prefixes.
+//!
+//! An upload is followed by its check share: the part of the leader's secret share that only the checks need. It is neither
+//! relayed nor stored, and the signature covers its hash.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -17,6 +22,8 @@ use crate::{
 /// The version byte and the encoded [`RequestHeader`].
 pub(crate) const PREFIX_BYTES: usize = 1 + 1 + 32 + 32 + 8 + 16 + 16;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
+/// The part of a secret share that evaluates its key.
+const ROOT_BYTES: usize = 16;
 
 /// Which key a request carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,7 +66,17 @@ pub struct Request {
 impl Request {
     /// Returns the length of every request of `kind`, whose [`Deployment::get_key_catalog`] is `catalog`.
     pub fn get_length(catalog: &Catalog, kind: RequestKind) -> usize {
-        Layout::new(catalog, kind).helper_share_end + SIGNATURE_BYTES
+        Layout::new(catalog, kind).count_bytes()
+    }
+
+    /// Returns the length of every upload without its check share.
+    pub fn get_stored_length(catalog: &Catalog) -> usize {
+        Layout::new(catalog, RequestKind::Upload).omit_check_share().count_bytes()
+    }
+
+    /// Returns the bytes of an upload that hold its public share.
+    pub fn locate_update_share(catalog: &Catalog) -> Range<usize> {
+        PREFIX_BYTES..Layout::new(catalog, RequestKind::Upload).public_share_end
     }
 
     /// Seals and signs an update key that was trained on `base_version`. `keys` must have been verified.
@@ -130,8 +147,18 @@ impl Request {
 
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
+        Self::decode_layout(deployment, kind, Layout::new(deployment.get_key_catalog(kind), kind), bytes)
+    }
+
+    /// Like [`Self::decode`], for the result of [`Self::get_stored_bytes`].
+    pub fn decode_stored(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
+        let layout = Layout::new(deployment.get_key_catalog(kind), kind).omit_check_share();
+        Self::decode_layout(deployment, kind, layout, bytes)
+    }
+
+    fn decode_layout(deployment: &Deployment, kind: RequestKind, layout: Layout, bytes: Bytes) -> Result<Self, Error> {
         Self::check_prefix(deployment, &bytes)?;
-        let request = Self::parse(Layout::new(deployment.get_key_catalog(kind), kind), bytes)?;
+        let request = Self::parse(layout, bytes)?;
         if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
     }
 
@@ -142,12 +169,17 @@ impl Request {
 
     /// Returns the length of every upload of wire version 2.
     pub fn get_version_2_upload_length(catalog: &Catalog) -> usize {
-        Layout::new_version_2(catalog).helper_share_end + SIGNATURE_BYTES
+        Layout::new_version_2(catalog).count_bytes()
     }
 
     /// Returns the encoding.
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// Returns the encoding without the check share, which is what the helper receives and what both operators store.
+    pub fn get_stored_bytes(&self) -> &[u8] {
+        &self.bytes[..self.layout.omit_check_share().count_bytes()]
     }
 
     /// Returns the header.
@@ -168,19 +200,37 @@ impl Request {
         }
     }
 
-    /// Checks that the header's device key signed the message ID and both sealed shares.
+    /// Checks that the header's device key signed the message ID, both sealed shares, and the check share if there is one.
     pub fn verify_signature(&self) -> Result<(), Error> {
-        let (body, signature) = self.bytes.split_at(self.layout.helper_share_end);
+        let (body, signature) = self.get_stored_bytes().split_at(self.layout.signed_end);
+        let check_share = self.get_check_share();
+        if !check_share.is_empty() && !body.ends_with(&hash_bytes(check_share).0) {
+            return Err(Error::Signature(SignedContent::NAME));
+        }
         let content =
             SignedContent { message_id: self.message_id, sealed_shares: &body[self.layout.public_share_end..] };
         self.header.device_key.verify(self.header.deployment_id, &content, &Signature::try_from_slice(signature)?)
     }
 
-    /// Returns the update key of `party`.
+    /// Returns the update key of `party`. The leader's can be checked only if the request has its check share.
     pub fn open_update(&self, catalog: &Catalog, party: Party, key: &OpeningKey) -> Result<UpdateKey, Error> {
+        let decode = if self.get_check_share().is_empty() { UpdateKey::decode_stored } else { UpdateKey::decode };
+        Ok(decode(catalog, party, self.get_public_share(), &self.open_update_share(catalog, party, key)?)?)
+    }
+
+    /// Returns the secret share of `party`. It fails if [`Self::open_update`] does, and costs less.
+    pub fn open_update_share(&self, catalog: &Catalog, party: Party, key: &OpeningKey) -> Result<Vec<u8>, Error> {
+        let mut share = self.open_share(party, key)?;
+        if self.bytes[0] != WIRE_VERSION {
+            return Ok(share);
+        }
         // A key of an earlier format has no range check, so no request of the current wire version may hold one.
-        let decode = if self.bytes[0] == WIRE_VERSION { UpdateKey::decode } else { UpdateKey::decode_stored };
-        Ok(decode(catalog, party, self.get_public_share(), &self.open_share(party, key)?)?)
+        UpdateKey::check_public_share(catalog, self.get_public_share())?;
+        if let (Party::Leader, Some(&secret)) = (party, share.last_chunk()) {
+            share.truncate(ROOT_BYTES);
+            share.extend(mask_check_share(&Secret(secret), self.get_check_share()));
+        }
+        Ok(share)
     }
 
     /// Returns the fetch key of `party` and, for the helper, the secret with which it masks its answer.
@@ -199,7 +249,7 @@ impl Request {
     }
 
     fn parse(layout: Layout, bytes: Bytes) -> Result<Self, Error> {
-        check_length("the request", layout.helper_share_end + SIGNATURE_BYTES, bytes.len())?;
+        check_length("the request", layout.count_bytes(), bytes.len())?;
         let header = RequestHeader::deserialize(&mut &bytes[1..])?;
         let message_id = compute_message_id(&bytes[..layout.public_share_end]);
         Ok(Self { bytes, header, layout, message_id })
@@ -222,27 +272,41 @@ impl Request {
             helper_key_id: keys.helper.value.id,
         };
         let layout = Layout::new(deployment.get_key_catalog(kind), kind);
-        let length = layout.helper_share_end + SIGNATURE_BYTES;
+        let length = layout.count_bytes();
         let mut bytes = encode(&header);
         bytes.reserve_exact(length - bytes.len());
         bytes.extend_from_slice(&shares.public_share);
         let message_id = compute_message_id(&bytes);
+        let (mut leader_share, mut check_share) = (shares.leader_share.clone(), Vec::new());
+        if kind == RequestKind::Upload {
+            let secret = Secret::generate(rng);
+            check_share = mask_check_share(&secret, &leader_share.split_off(ROOT_BYTES.min(leader_share.len())));
+            leader_share.extend_from_slice(&secret.0);
+        }
         for (party, key, share) in
-            [(Party::Leader, &keys.leader, &shares.leader_share), (Party::Helper, &keys.helper, &shares.helper_share)]
+            [(Party::Leader, &keys.leader, &leader_share), (Party::Helper, &keys.helper, &shares.helper_share)]
         {
             let sealed = key.value.seal(share, &get_associated_data(bytes[0], party, message_id), rng);
             bytes.extend(sealed.map_err(|_| Error::Sealing(party))?);
         }
-        check_length("the request", length, bytes.len() + SIGNATURE_BYTES)?;
+        if kind == RequestKind::Upload {
+            bytes.extend(hash_bytes(&check_share).0);
+        }
+        check_length("the request", length, bytes.len() + SIGNATURE_BYTES + check_share.len())?;
         let content = SignedContent { message_id, sealed_shares: &bytes[layout.public_share_end..] };
         let signature = device_key.sign(header.deployment_id, &content);
         bytes.extend(signature.0);
+        bytes.extend(check_share);
         Ok(Self { bytes: bytes.into(), header, layout, message_id })
     }
 
     /// Returns the part of the key that both operators read.
     pub fn get_public_share(&self) -> &[u8] {
         &self.bytes[PREFIX_BYTES..self.layout.public_share_end]
+    }
+
+    fn get_check_share(&self) -> &[u8] {
+        &self.bytes[self.get_stored_bytes().len()..]
     }
 
     fn open_share(&self, party: Party, key: &OpeningKey) -> Result<Vec<u8>, Error> {
@@ -261,7 +325,7 @@ pub struct LegacyUpload(Request);
 impl LegacyUpload {
     /// Returns the length of every such upload.
     pub fn get_length(catalog: &Catalog) -> usize {
-        Layout::new_legacy(catalog).helper_share_end + SIGNATURE_BYTES
+        Layout::new_legacy(catalog).count_bytes()
     }
 
     /// Checks the length.
@@ -286,23 +350,23 @@ struct Layout {
     public_share_end: usize,
     leader_share_end: usize,
     helper_share_end: usize,
+    /// The signature follows. An upload has the hash of its check share before it.
+    signed_end: usize,
+    check_share_bytes: usize,
 }
 
 impl Layout {
     fn new(catalog: &Catalog, kind: RequestKind) -> Self {
-        let (public_bytes, leader_bytes, helper_bytes) = match kind {
-            RequestKind::Fetch | RequestKind::PageFetch => (
-                catalog.fetch_public_bytes(),
-                catalog.fetch_secret_bytes(),
-                catalog.fetch_secret_bytes() + size_of::<Secret>(),
-            ),
-            RequestKind::Upload => (
-                catalog.update_public_bytes(),
-                catalog.update_secret_bytes(Party::Leader),
-                catalog.update_secret_bytes(Party::Helper),
-            ),
-        };
-        Self::from_lengths(public_bytes, leader_bytes, helper_bytes)
+        if kind != RequestKind::Upload {
+            let secret_bytes = catalog.fetch_secret_bytes();
+            return Self::from_lengths(catalog.fetch_public_bytes(), secret_bytes, secret_bytes + size_of::<Secret>());
+        }
+        let layout = Self::from_lengths(catalog.update_public_bytes(), ROOT_BYTES + size_of::<Secret>(), ROOT_BYTES);
+        Self {
+            signed_end: layout.signed_end + size_of::<Digest>(),
+            check_share_bytes: catalog.update_secret_bytes(Party::Leader) - ROOT_BYTES,
+            ..layout
+        }
     }
 
     fn new_version_2(catalog: &Catalog) -> Self {
@@ -318,11 +382,22 @@ impl Layout {
     fn from_lengths(public_bytes: usize, leader_bytes: usize, helper_bytes: usize) -> Self {
         let public_share_end = PREFIX_BYTES + public_bytes;
         let leader_share_end = public_share_end + leader_bytes + SEALING_OVERHEAD_BYTES;
+        let helper_share_end = leader_share_end + helper_bytes + SEALING_OVERHEAD_BYTES;
         Self {
             public_share_end,
             leader_share_end,
-            helper_share_end: leader_share_end + helper_bytes + SEALING_OVERHEAD_BYTES,
+            helper_share_end,
+            signed_end: helper_share_end,
+            check_share_bytes: 0,
         }
+    }
+
+    fn omit_check_share(self) -> Self {
+        Self { check_share_bytes: 0, ..self }
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.signed_end + SIGNATURE_BYTES + self.check_share_bytes
     }
 }
 
@@ -335,6 +410,14 @@ struct SignedContent<'a> {
 impl Signable for SignedContent<'_> {
     const DOMAIN: Domain = Domain::RequestSignature;
     const NAME: &'static str = "request";
+}
+
+/// Adds or removes the mask. `secret` is random, and masks nothing else.
+fn mask_check_share(secret: &Secret, share: &[u8]) -> Vec<u8> {
+    let mut masked = vec![0; share.len()];
+    blake3::Hasher::new_keyed(&secret.0).finalize_xof().fill(&mut masked);
+    duet_dpf::add_answer(&mut masked, share);
+    masked
 }
 
 /// `prefix` is the request up to the end of the public share, which holds the key's random nonce.

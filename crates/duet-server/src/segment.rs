@@ -1,4 +1,4 @@
-//! The file in which uploads are relayed and stored: the version byte, the epoch, a nonce, and whole upload requests.
+//! The file in which uploads are relayed and stored: the version byte, the epoch, a nonce, and uploads without their check shares.
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -32,7 +32,7 @@ impl Segment {
         let (epoch_bytes, nonce) = (epoch.to_le_bytes(), rand::random::<[u8; 16]>());
         let prefix = [&[FORMAT_VERSION][..], &epoch_bytes, &nonce];
         let parts: Vec<&[u8]> =
-            prefix.into_iter().chain(uploads.into_iter().map(|upload| &upload.as_bytes()[..])).collect();
+            prefix.into_iter().chain(uploads.into_iter().map(|upload| upload.get_stored_bytes())).collect();
         let bytes = parts.concat();
         Self { id: SegmentId { epoch, hash: hash_bytes(&bytes) }, bytes: bytes.into() }
     }
@@ -50,7 +50,7 @@ impl Segment {
         let upload_bytes = match self.bytes.first() {
             Some(1) => LegacyUpload::get_length(deployment.get_catalog()),
             Some(2) => Request::get_version_2_upload_length(deployment.get_catalog()),
-            _ => Request::get_length(deployment.get_catalog(), RequestKind::Upload),
+            _ => Request::get_stored_length(deployment.get_catalog()),
         };
         let body = self.bytes.get(PREFIX_BYTES..).unwrap_or_default();
         ensure!(
@@ -66,7 +66,7 @@ impl Segment {
         Ok(match self.bytes.first() {
             Some(1) => StoredUpload::Legacy(LegacyUpload::decode(deployment.get_catalog(), bytes)?),
             Some(2) => StoredUpload::Current(Request::decode_version_2_upload(deployment.get_catalog(), bytes)?),
-            _ => StoredUpload::Current(Request::decode(deployment, RequestKind::Upload, bytes)?),
+            _ => StoredUpload::Current(Request::decode_stored(deployment, RequestKind::Upload, bytes)?),
         })
     }
 }
@@ -92,7 +92,7 @@ mod tests {
         let segment = Segment::new(7, &uploads);
         let received = Segment::from_bytes(segment.bytes).unwrap();
         assert_eq!((received.id, received.id.epoch), (segment.id, 7));
-        assert!(received.split_uploads(&deployment).unwrap().iter().eq(uploads.iter().map(Request::as_bytes)));
+        assert!(received.split_uploads(&deployment).unwrap().iter().eq(uploads.iter().map(Request::get_stored_bytes)));
         assert_ne!(Segment::new(7, &uploads).id, segment.id, "a retry must be a new segment");
     }
 

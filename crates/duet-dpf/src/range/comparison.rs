@@ -12,7 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::RangeChallenge;
 use super::buckets::BucketSums;
 use super::limits::RESIDUE_COUNT;
-use super::transfers::{TransferKey, TransferSeed, derive_transfer_seed, expand_key_indices, expand_keys};
+use super::transfers::{
+    TransferKey, TransferSeed, derive_transfer_seed, expand_helper_keys, expand_key_indices, expand_keys,
+};
 use crate::error::check_length;
 use crate::prg::{Block, Cipher, context, derive_bytes};
 use crate::{Error, Party, UpdateKey};
@@ -52,8 +54,8 @@ pub(crate) struct Comparison {
     quotients: Vec<u32>,
     /// At the leader, the quotient before each of `quotients`.
     previous_quotients: Vec<u32>,
-    /// At the helper, its key of each transfer.
-    dealt_keys: Vec<TransferKey>,
+    /// At the leader, the offset of each transfer's keys.
+    key_offsets: Vec<TransferKey>,
 }
 
 /// The two uses of a comparison's cipher.
@@ -68,7 +70,7 @@ impl Comparison {
     pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey, sums: Option<&BucketSums>) -> Self {
         let (mut upload_secret, mut zero_tag) = ([0; 32], 0_u32);
         derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.get_leaf_nonce()], &mut upload_secret);
-        let (mut quotients, mut previous_quotients, mut dealt_keys) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut quotients, mut previous_quotients, mut key_offsets) = (Vec::new(), Vec::new(), Vec::new());
         if let Some(sums) = sums {
             let zero_sums = sums.list_zero_sums();
             let inputs = [&upload_secret, bytemuck::cast_slice(&zero_sums)];
@@ -78,12 +80,10 @@ impl Comparison {
                 let start = if key.party == Party::Leader { interval.start } else { 0 };
                 *value = interval.compute_quotient(value.wrapping_add(*offset).wrapping_sub(start));
             }
-            match key.party {
-                Party::Leader => previous_quotients.extend(
-                    (challenge.intervals.iter().zip(&quotients))
-                        .map(|(interval, &quotient)| interval.decrement_quotient(quotient)),
-                ),
-                Party::Helper => dealt_keys = bytemuck::pod_collect_to_vec(key.get_correlations()),
+            if key.party == Party::Leader {
+                let quotients = challenge.intervals.iter().zip(&quotients);
+                previous_quotients.extend(quotients.map(|(interval, &quotient)| interval.decrement_quotient(quotient)));
+                key_offsets = bytemuck::pod_collect_to_vec(key.get_transfer_offsets());
             }
         }
         Self {
@@ -93,7 +93,7 @@ impl Comparison {
             transfer_seed: derive_transfer_seed(key.get_leaf_nonce(), key.get_root()),
             quotients,
             previous_quotients,
-            dealt_keys,
+            key_offsets,
         }
     }
 
@@ -112,7 +112,8 @@ impl Comparison {
             return Err(Error::ChallengeMismatch);
         }
         check_length("choice list", &choices.shifts, self.quotients.len().div_ceil(CHOICES_PER_BYTE))?;
-        let transfers = self.quotients.iter().zip(&self.previous_quotients).zip(expand_keys(&self.transfer_seed));
+        let keys = expand_keys(&self.transfer_seed, &self.key_offsets);
+        let transfers = self.quotients.iter().zip(&self.previous_quotients).zip(keys);
         // For each projection and residue, the inputs of the pad and of the label.
         let mut blocks: Vec<[[Block; 2]; RESIDUE_COUNT]> = Vec::with_capacity(self.quotients.len());
         for (index, ((&quotient, &previous_quotient), keys)) in transfers.enumerate() {
@@ -140,8 +141,8 @@ impl Comparison {
 
     pub(crate) fn verify_answer(&self, answer: &RangeAnswer) -> bool {
         let (mut blocks, mut tag) = (Vec::with_capacity(2 * self.quotients.len()), self.zero_tag);
-        let transfers = self.quotients.iter().zip(&self.dealt_keys).zip(&answer.ciphertexts);
-        for (index, ((&quotient, &key), ciphertexts)) in transfers.enumerate() {
+        let transfers = self.quotients.iter().zip(expand_helper_keys(&self.transfer_seed)).zip(&answer.ciphertexts);
+        for (index, ((&quotient, key), ciphertexts)) in transfers.enumerate() {
             blocks.extend([create_input(Domain::Pad, index, key), create_input(Domain::Label, index, quotient.into())]);
             for (residue, ciphertext) in (1..).zip(ciphertexts) {
                 tag ^= ciphertext & create_residue_mask(quotient, residue) as u32;

@@ -117,7 +117,7 @@ impl Evaluator {
     /// As for [`accumulate`](Self::accumulate).
     ///
     /// # Panics
-    /// If the layout of `accumulator` does not select every row, or a key has format version 2.
+    /// If the layout of `accumulator` does not select every row, or a key is one that only [`UpdateKey::decode_stored`] accepts.
     pub fn check_keys(
         &self,
         challenge: &Challenge,
@@ -126,7 +126,7 @@ impl Evaluator {
     ) -> Result<Vec<CheckState>, Error> {
         self.assert_row_count("challenge", challenge.get_row_count());
         for (key, range_challenge) in keys {
-            assert!(!key.is_version_2(), "a key of format version 2 cannot be checked");
+            assert!(key.has_correlations(), "a stored key without its proof or its transfers cannot be checked");
             self.assert_row_count("range challenge", range_challenge.get_row_count());
         }
         let layout = self.select_check_layout(accumulator.as_deref());

@@ -103,10 +103,9 @@ fn build_update(
         sum_sibling_products(leaves.iter().map(|leaf| leaf.index).zip(states.iter().zip(&sibling_states)));
     let proof = Proof::generate(&differences, sibling_products, rng);
     let leader_proof = proof.subtract(&Proof::derive_helper_share(&nonce, &roots[1]));
-    let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof)].concat();
+    let leader_share = [&roots[0], bytemuck::bytes_of(&leader_proof), &deal_transfers(&nonce, &roots)].concat();
     let dropped_rows = rows.iter().zip(positions).filter(|(_, position)| find_placement(leaves, *position).is_none());
-    let helper_share = [&roots[1][..], &deal_transfers(&nonce, &roots)].concat();
-    let shares = KeyShares { public_share, leader_share, helper_share };
+    let shares = KeyShares { public_share, leader_share, helper_share: roots[1].into() };
     Ok((shares, dropped_rows.map(|((row, _), _)| *row).collect()))
 }
 

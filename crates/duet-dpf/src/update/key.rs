@@ -33,32 +33,44 @@ pub struct UpdateKey {
 impl UpdateKey {
     /// Decodes the shares that `party` received. Only their version and their sizes can be invalid.
     pub fn decode(catalog: &Catalog, party: Party, public_share: &[u8], secret_share: &[u8]) -> Result<Self, Error> {
-        Self::decode_version(catalog, party, FORMAT_VERSION, public_share, secret_share)
+        Self::decode_version(
+            catalog,
+            party,
+            (FORMAT_VERSION, catalog.update_secret_bytes(party)),
+            public_share,
+            secret_share,
+        )
     }
 
-    /// Like [`decode`](Self::decode), but also accepts format version 2, whose keys can be summed and not checked.
+    /// Fails if [`decode`](Self::decode) would reject `public_share`.
+    pub fn check_public_share(catalog: &Catalog, public_share: &[u8]) -> Result<(), Error> {
+        decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes()).map(drop)
+    }
+
+    /// Decodes a key that can be summed and not checked: one whose secret share is only its root, or one of format version 2.
     pub fn decode_stored(
         catalog: &Catalog,
         party: Party,
         public_share: &[u8],
         secret_share: &[u8],
     ) -> Result<Self, Error> {
-        let version = if public_share.first() == Some(&PREVIOUS_VERSION) { PREVIOUS_VERSION } else { FORMAT_VERSION };
-        Self::decode_version(catalog, party, version, public_share, secret_share)
+        let format = match public_share.first() {
+            Some(&PREVIOUS_VERSION) => (PREVIOUS_VERSION, Self::count_version_2_secret_bytes(party)),
+            _ => (FORMAT_VERSION, size_of::<Seed>()),
+        };
+        Self::decode_version(catalog, party, format, public_share, secret_share)
     }
 
     fn decode_version(
         catalog: &Catalog,
         party: Party,
-        version: u8,
+        (version, secret_bytes): (u8, usize),
         public_share: &[u8],
         secret_share: &[u8],
     ) -> Result<Self, Error> {
-        let (public_bytes, secret_bytes, sent_count) = match version {
-            PREVIOUS_VERSION => {
-                (Self::count_version_2_public_bytes(catalog), Self::count_version_2_secret_bytes(party), SLOT_COUNT)
-            }
-            _ => (catalog.update_public_bytes(), catalog.update_secret_bytes(party), SENT_WORD_COUNT),
+        let (public_bytes, sent_count) = match version {
+            PREVIOUS_VERSION => (Self::count_version_2_public_bytes(catalog), SLOT_COUNT),
+            _ => (catalog.update_public_bytes(), SENT_WORD_COUNT),
         };
         let (nonce, body) = decode_header(version, public_share, public_bytes)?;
         let (root, correlations) = decode_root(secret_share, secret_bytes)?;
@@ -96,7 +108,7 @@ impl UpdateKey {
     ///
     /// Bytes 0 to 15 are the root, which every row depends on, and bytes 16 to 31 the nonce. Then follow the payloads
     /// of 280 bytes, which the sparsity check does not cover, the tree, the leaves' nonce, and the leader's proof share
-    /// or the helper's keys of the oblivious transfers.
+    /// and its offsets of the oblivious transfers.
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
@@ -124,7 +136,7 @@ impl UpdateKey {
 
     pub(crate) fn load_proof(&self) -> Proof {
         match self.party {
-            Party::Leader => bytemuck::pod_read_unaligned(self.get_correlations()),
+            Party::Leader => bytemuck::pod_read_unaligned(&self.get_correlations()[..PROOF_BYTES]),
             Party::Helper => Proof::derive_helper_share(self.get_leaf_nonce(), self.get_root()),
         }
     }
@@ -133,8 +145,17 @@ impl UpdateKey {
         self.version == PREVIOUS_VERSION
     }
 
-    /// Returns the secret share after its root: the leader's share of the proof, or the helper's keys of the transfers.
-    pub(crate) fn get_correlations(&self) -> &[u8] {
+    pub(crate) fn has_correlations(&self) -> bool {
+        !self.is_version_2() && (self.party == Party::Helper || !self.get_correlations().is_empty())
+    }
+
+    /// Only the leader has them.
+    pub(crate) fn get_transfer_offsets(&self) -> &[u8] {
+        &self.get_correlations()[PROOF_BYTES..]
+    }
+
+    /// Returns the secret share after its root.
+    fn get_correlations(&self) -> &[u8] {
         &self.bytes[self.tree_range.end + size_of::<Nonce>()..]
     }
 

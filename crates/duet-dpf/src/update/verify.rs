@@ -36,7 +36,7 @@ pub fn verify_update(catalog: &Catalog, shares: &KeyShares, rows: &[(u32, Row)])
         active.iter().zip(&sibling_states).map(|((position, states), siblings)| (*position, (states, siblings)));
     is_correct &= proof.is_valid(&differences, sum_sibling_products(leaves));
     let roots = [*leader.get_root(), *helper.get_root()];
-    is_correct &= helper.get_correlations() == deal_transfers(leader.get_leaf_nonce(), &roots);
+    is_correct &= leader.get_transfer_offsets() == deal_transfers(leader.get_leaf_nonce(), &roots);
     if is_correct { Ok(()) } else { Err(Error::DamagedKey) }
 }
 

@@ -15,7 +15,7 @@ fn sizes_at_two_million_rows() {
     let catalog = Catalog::new(2_000_000, [0; 32]).unwrap();
     assert_eq!((catalog.update_public_bytes(), catalog.fetch_public_bytes()), (164_265, 49_393));
     assert_eq!(catalog.locate_shared_levels(), 17..43_121);
-    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [7352, 9616]);
+    assert_eq!(PARTIES.map(|party| catalog.update_secret_bytes(party)), [16_952, 16]);
     assert_eq!((catalog.fetch_secret_bytes(), catalog.fetch_answer_bytes()), (16, 48_648));
 }
 

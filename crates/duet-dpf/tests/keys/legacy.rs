@@ -90,8 +90,12 @@ fn keys_of_versions_2_and_3_share_a_pass_on_every_backend() {
             shares.public_share.resize(UpdateKey::count_version_2_public_bytes(&fixture.catalog), 0);
             fixture.rng.fill_bytes(&mut shares.public_share);
             shares.public_share[0] = version;
-            shares.helper_share.truncate(UpdateKey::count_version_2_secret_bytes(Party::Helper));
         }
+        shares.leader_share.truncate(if version == 2 {
+            UpdateKey::count_version_2_secret_bytes(Party::Leader)
+        } else {
+            16
+        });
         let (public_share, secret_share) = (&shares.public_share, shares.secret_share(party));
         let table = fixture.reference.evaluate_update(party, public_share, secret_share);
         combine_totals(&widths, &mut expected, Sign::Plus, &encode_totals(&widths, &table)).unwrap();

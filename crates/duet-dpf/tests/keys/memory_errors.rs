@@ -53,7 +53,7 @@ fn the_phone_detects_exactly_the_bit_flips_that_the_operators_would_see() {
     for case in 0..600 {
         let mut shares = valid_shares.clone();
         let parts = [&mut shares.public_share, &mut shares.leader_share, &mut shares.helper_share];
-        let part = [0, 0, 0, 0, 1, 2][case % 6];
+        let part = [0, 0, 0, 0, 1, 1][case % 6];
         let random_offset = (part, fixture.rng.random_range(1..parts[part].len()));
         let (part, offset) = fixed_offsets.get(case).copied().unwrap_or(random_offset);
         parts[part][offset] ^= 1 << fixture.rng.random_range(0..8);

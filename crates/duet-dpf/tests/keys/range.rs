@@ -158,7 +158,7 @@ fn wrong_transfers_fail_an_honest_upload_and_never_pass_a_forged_one() {
     for (case, activity) in [1, 100].repeat(100).into_iter().enumerate() {
         let mut shares =
             generate_update(&fixture.catalog, &[create_row(5, 66..67, activity)], &mut fixture.rng).unwrap().0;
-        let keys = &mut shares.helper_share[16..];
+        let keys = &mut shares.leader_share[7352..];
         match case / 2 {
             0 => keys.fill(0),
             1 => keys.rotate_left(8),

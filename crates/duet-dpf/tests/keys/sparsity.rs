@@ -118,5 +118,5 @@ fn replace_proof(fixture: &Fixture, shares: &mut KeyShares, differences: &[(usiz
         polynomials.iter().flat_map(|polynomial| &polynomial[..DEGREE]).chain(&constants).copied().collect();
     let mut proof_share = derive_proof_share(&shares.public_share, shares.secret_share(Party::Helper));
     xor_bytes(&mut proof_share, bytemuck::cast_slice(&elements));
-    shares.leader_share[16..].copy_from_slice(&proof_share);
+    shares.leader_share[16..7352].copy_from_slice(&proof_share);
 }

@@ -31,12 +31,28 @@ fn upload_survives_a_round_trip() {
 }
 
 #[test]
+fn a_stored_upload_is_signed_and_evaluates_without_its_check_share() {
+    let fixture = Fixture::new();
+    let sealed = fixture.seal_upload(1);
+    let bytes = Bytes::copy_from_slice(sealed.get_stored_bytes());
+    assert_eq!(sealed.as_bytes().len() - bytes.len(), 16_936);
+    assert!(matches!(
+        Request::decode(&fixture.deployment, RequestKind::Upload, bytes.clone()),
+        Err(Error::Length { .. })
+    ));
+    let request = Request::decode_stored(&fixture.deployment, RequestKind::Upload, bytes).unwrap();
+    request.verify_signature().unwrap();
+    assert_eq!(request.get_upload_id(), sealed.get_upload_id());
+    assert_eq!(fixture.evaluate_upload(&request), UPDATED_ROWS);
+}
+
+#[test]
 fn session_fits_the_byte_budget_at_two_million_rows() {
     let catalog = duet_dpf::Catalog::new(2_000_000, [0; 32]).unwrap();
     let sent_bytes: usize =
         [RequestKind::Fetch, RequestKind::Upload].map(|kind| Request::get_length(&catalog, kind)).iter().sum();
-    // The range check has a budget of 10,000 bytes.
-    assert!(sent_bytes <= 255_000 + 10_000, "{sent_bytes}");
+    // The upload omits the shared levels, and the HTTP headers take up to 1,500 bytes.
+    assert!(sent_bytes - Request::locate_shared_levels(&catalog).len() <= 191_000 - 1500, "{sent_bytes}");
 }
 
 #[test]
@@ -44,15 +60,19 @@ fn change_to_any_field_is_detected_by_the_signature_and_by_the_shares_that_it_af
     let fixture = Fixture::new();
     let catalog = fixture.deployment.get_catalog();
     for (request, public_bytes, leader_bytes) in [
-        (fixture.seal_upload(1), catalog.update_public_bytes(), catalog.update_secret_bytes(Party::Leader)),
+        (fixture.seal_upload(1), catalog.update_public_bytes(), 16 + 32),
         (fixture.seal_fetch(1).0, catalog.fetch_public_bytes(), catalog.fetch_secret_bytes()),
     ] {
         let (bytes, kind) = (request.as_bytes(), request.get_header().kind);
         let public_end = PREFIX_BYTES + public_bytes;
+        let (stored_end, hash_bytes) =
+            (request.get_stored_bytes().len(), if kind == RequestKind::Upload { 32 } else { 0 });
         let (leader_end, helper_end) =
-            (public_end + leader_bytes + SEALING_OVERHEAD_BYTES, bytes.len() - SIGNATURE_BYTES);
+            (public_end + leader_bytes + SEALING_OVERHEAD_BYTES, stored_end - SIGNATURE_BYTES - hash_bytes);
         let offsets = (0..PREFIX_BYTES + 32).chain((0..bytes.len()).step_by(997));
-        for offset in offsets.chain(public_end - 1..public_end + 33).chain(leader_end - 17..bytes.len()) {
+        for offset in
+            offsets.chain(public_end - 1..public_end + 33).chain(leader_end - 17..stored_end).chain([bytes.len() - 1])
+        {
             let result = Request::decode(&fixture.deployment, kind, flip_bit(bytes, 8 * offset + offset % 7).into());
             // The first 34 bytes are the version, the kind and the deployment ID.
             assert_eq!(result.is_err(), offset < 34, "{kind:?} at offset {offset}");

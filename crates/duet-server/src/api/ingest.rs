@@ -1,19 +1,20 @@
 //! The calls that take an upload from its arrival to the ledger.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::{ScreenedUpload, Screening};
-use duet_dpf::{CheckState, RangeAnswer, RangeChoices};
+use duet_dpf::{Catalog, CheckState, Error, Party, RangeAnswer, RangeChoices, UpdateKey};
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
-use duet_protocol::{Digest, Payload, Round, Signed, Version};
+use duet_protocol::{Digest, Payload, Round, Signed, Version, hash_bytes};
 
 use super::method::{PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
 
 define_methods! {
     /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.
-    Worker EvaluateSegment { id: SegmentId, bytes: Payload, base_versions: Vec<Version>, round: Option<Round> }
+    Worker EvaluateSegment { id: SegmentId, bytes: Payload, uploads: Vec<(Version, SecretShare)>, round: Option<Round> }
         -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
     /// Helper: durably stores a segment, evaluates it into `round` and returns the first message of each upload's check.
     /// `fingerprints` has that of the leader's range challenge for each base version.
@@ -32,6 +33,32 @@ define_methods! {
     Primary ScreenUploads { uploads: Vec<ScreenedUpload> } -> Vec<Screening>, callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
+}
+
+/// An operator's opened share of an update key. It must not leave that operator.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SecretShare {
+    bytes: Payload,
+    /// Detects a memory error between the opening and the decoding.
+    hash: Digest,
+}
+
+impl SecretShare {
+    pub(crate) fn new(bytes: Vec<u8>) -> Self {
+        Self { hash: hash_bytes(&bytes), bytes: bytes.into() }
+    }
+
+    /// Decodes the key of `party`, and fails if this share has changed since it was opened.
+    pub(crate) fn decode_key(&self, catalog: &Catalog, party: Party, public_share: &[u8]) -> Result<UpdateKey, Error> {
+        let key = UpdateKey::decode(catalog, party, public_share, &self.bytes)?;
+        (hash_bytes(&self.bytes) == self.hash).then_some(key).ok_or(Error::DamagedKey)
+    }
+}
+
+impl fmt::Debug for SecretShare {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SecretShare").finish_non_exhaustive()
+    }
 }
 
 /// The first message in the check of one upload.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use duet_control::KeyWindow;
-use duet_dpf::UpdateKey;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::token::{VerifiedToken, verify_token};
 use duet_protocol::{
@@ -23,7 +22,7 @@ use super::compute::{Compute, Priority};
 use super::key_lookups::KeyLookups;
 use super::view::View;
 use crate::Failure;
-use crate::api::GetOpeningSeed;
+use crate::api::{GetOpeningSeed, SecretShare};
 use crate::check_in::Clock;
 use crate::gateway::Uplink;
 
@@ -50,7 +49,7 @@ impl Token {
 pub(super) struct OpenedUpload {
     pub(super) request: Request,
     pub(super) device: DeviceId,
-    pub(super) key: UpdateKey,
+    pub(super) secret_share: SecretShare,
 }
 
 pub(crate) struct Keyring {
@@ -123,7 +122,10 @@ impl Keyring {
                 requests
                     .into_par_iter()
                     .map(|(bytes, token)| {
-                        Ok((Request::decode(&keyring.identity.deployment, kind, bytes)?, keyring.verify_token(token)?))
+                        Ok((
+                            Request::decode_stored(&keyring.identity.deployment, kind, bytes)?,
+                            keyring.verify_token(token)?,
+                        ))
                     })
                     .collect()
             })
@@ -172,7 +174,11 @@ impl Keyring {
         Ok(OpenedUpload {
             request: request.clone(),
             device,
-            key: request.open_update(identity.deployment.get_catalog(), identity.party, key)?,
+            secret_share: SecretShare::new(request.open_update_share(
+                identity.deployment.get_catalog(),
+                identity.party,
+                key,
+            )?),
         })
     }
 

@@ -28,6 +28,8 @@ pub const PUBLISHED_UPLOAD_COUNT: usize = 2 * ROUND_SIZE as usize;
 /// An archive holds one acked upload in this round, from the phone in [`PHONE_DIRECTORY`].
 pub const OPEN_ROUND: Round = Round(2);
 const PHONE_DIRECTORY: &str = "phone";
+/// That upload as its phone sealed it. Up to 0.4.0 an archive has no such file, because a segment holds whole uploads.
+const UPLOAD_FILE: &str = "upload.bin";
 /// Below the ports of every local cluster.
 const LOCK_PORT: u16 = 9999;
 
@@ -87,6 +89,7 @@ async fn write_archive(path: &Path) {
     let mut phone = phones.prepare_upload_in(storage).await;
     // The fetch may return the previous version, until the workers have reported that they loaded the latest.
     phone.raise_min_version(OPEN_ROUND.get_input_version()).await.unwrap();
+    fs::write(directory.path().join(UPLOAD_FILE), phone.get_outbox().await.unwrap().unwrap().as_bytes()).unwrap();
     assert_eq!(phone.flush_outbox().await.unwrap().unwrap().get_round(), OPEN_ROUND);
     cluster.stop_all().unwrap();
 
@@ -128,7 +131,7 @@ pub async fn open_archive(path: &Path) -> (TempDir, LocalCluster, TcpListener) {
 async fn continue_from_archive(path: &Path) {
     let (directory, cluster, _address_lock) = open_archive(path).await;
     let directory = directory.path();
-    let upload = read_stored_upload(&cluster);
+    let upload = read_stored_upload(&cluster, directory);
     let phone_state = FileStorage::open(directory.join(PHONE_DIRECTORY)).unwrap().load().unwrap().unwrap();
     cluster.start_all().unwrap();
     // Since 0.5.0, whose phone state has format 5, a coordinator notices that its unpacked directory is a copy.
@@ -164,9 +167,10 @@ struct StoredUpload {
 }
 
 /// Returns the only upload that the archive's workers store.
-fn read_stored_upload(cluster: &LocalCluster) -> StoredUpload {
+fn read_stored_upload(cluster: &LocalCluster, directory: &Path) -> StoredUpload {
     // The sizes are those of `docs/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
-    let bytes = fs::read(&list_segments(cluster)[0]).unwrap().split_off(25);
+    let bytes = fs::read(directory.join(UPLOAD_FILE))
+        .unwrap_or_else(|_| fs::read(&list_segments(cluster)[0]).unwrap().split_off(25));
     if let Ok(request) = Request::decode(cluster.get_deployment(), RequestKind::Upload, bytes.clone().into()) {
         return StoredUpload { id: request.get_upload_id(), bytes };
     }

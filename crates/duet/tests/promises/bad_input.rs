@@ -260,11 +260,12 @@ fn sign_request(cluster: &TestCluster, key: &SigningKey, mut bytes: Vec<u8>) -> 
     let deployment = cluster.nodes.get_deployment();
     let decode = |bytes: &[u8]| Request::decode(deployment, RequestKind::Upload, bytes.to_vec().into()).unwrap();
     let public_share_end = encode(decode(&bytes).get_header()).len() + deployment.get_catalog().update_public_bytes();
+    let check_share = bytes.split_off(Request::get_stored_length(deployment.get_catalog()));
     bytes.truncate(bytes.len() - size_of::<Signature>());
     let (prefix, sealed_shares) = bytes.split_at(public_share_end);
     let message_id = hash_value(Domain::Message, &hash_bytes(prefix));
     let signature = key.sign(deployment.get_id(), &SignedContent(message_id, sealed_shares));
-    bytes.extend(signature.0);
+    bytes.extend([&signature.0[..], &check_share].concat());
     decode(&bytes).verify_signature().unwrap();
     bytes
 }

@@ -72,7 +72,7 @@ async fn an_operators_view_is_independent_of_the_ratings() {
         };
         compare("received fetches", RequestKind::Fetch, &WINDOW_BITS, &|fetch| fetch.as_bytes().to_vec());
         compare("stored uploads", RequestKind::Upload, &WINDOW_BITS, &|upload| {
-            assert!(stored[&upload.get_upload_id()] == upload.as_bytes()[..], "an upload is stored as it was sent");
+            assert!(stored[&upload.get_upload_id()] == upload.get_stored_bytes(), "an upload is stored as it was sent");
             upload.as_bytes().to_vec()
         });
         compare("shares of the rated rows", RequestKind::Upload, &WINDOW_BITS, &|upload| {
@@ -154,7 +154,7 @@ fn read_stored_uploads(cluster: &TestCluster, party: Party) -> BTreeMap<UploadId
     let segments = segment_paths.filter_map(|path| std::fs::read(path).ok());
     let uploads =
         segments.flat_map(|bytes| Segment::from_bytes(bytes.into()).unwrap().split_uploads(deployment).unwrap());
-    let uploads = uploads.map(|bytes| Request::decode(deployment, RequestKind::Upload, bytes).unwrap());
+    let uploads = uploads.map(|bytes| Request::decode_stored(deployment, RequestKind::Upload, bytes).unwrap());
     uploads.map(|upload| (upload.get_upload_id(), upload.as_bytes().to_vec())).collect()
 }
 

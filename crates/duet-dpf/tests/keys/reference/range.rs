@@ -17,7 +17,7 @@ pub struct RangeReference {
     quotients: Vec<(u64, u64)>,
     transfer_seed: Vec<u8>,
     transfer_cipher: Aes128,
-    dealt_keys: Vec<u8>,
+    key_offsets: Vec<u64>,
 }
 
 impl Reference {
@@ -96,7 +96,7 @@ impl Reference {
             quotients: projections.into_iter().enumerate().map(compute_quotient).collect(),
             transfer_cipher: Aes128::new_from_slice(&transfer_seed).unwrap(),
             transfer_seed,
-            dealt_keys: secret_share[16..].to_vec(),
+            key_offsets: bytemuck::pod_collect_to_vec(secret_share.get(7352..).unwrap_or_default()),
         }
     }
 }
@@ -122,7 +122,10 @@ impl RangeReference {
         let (hash, mut answer, mut tag) =
             (self.create_hash(choices, &salt), vec![PROJECTION_COUNT as u32], self.zero_tag);
         for (index, &(quotient, modulus)) in self.quotients.iter().enumerate() {
-            let get_key = |key: u64| read_integer(&self.transfer_cipher, 0, 4 * index + key as usize, 8);
+            let get_key = |key: u64| {
+                read_integer(&self.transfer_cipher, 0, 4 * index + key as usize, 8)
+                    ^ if key < 3 { self.key_offsets[index] } else { 0 }
+            };
             let shift = u64::from(choices[20 + index / 4] >> (2 * (index % 4)) & 3);
             let messages = [0, 1, 2].map(|residue| {
                 let accepted =
@@ -143,7 +146,7 @@ impl RangeReference {
         (0..PROJECTION_COUNT).fold(self.zero_tag ^ words[2 * PROJECTION_COUNT], |tag, index| {
             let quotient = self.get_quotient(index, guesses);
             let ciphertext = [0, words[2 * index], words[2 * index + 1]][quotient as usize % 3];
-            let key = bytemuck::pod_read_unaligned(&self.dealt_keys[8 * index..][..8]);
+            let key = read_integer(&self.transfer_cipher, 1, index, 8);
             tag ^ ciphertext ^ hash(0, index, key) ^ hash(1, index, quotient)
         })
     }

@@ -137,7 +137,7 @@ impl Reference {
         let [point, folding]: [u64; 2] = bytemuck::pod_read_unaligned(&derive_bytes("v1 challenge", verify_key, 16));
         let point = point | 1 << 63;
         let proof: Vec<u64> = bytemuck::pod_collect_to_vec(&match party {
-            Party::Leader => secret_share[16..].to_vec(),
+            Party::Leader => secret_share[16..7352].to_vec(),
             Party::Helper => derive_proof_share(public_share, secret_share),
         });
         let (mut sum, mut divisor) = (0, 1);

@@ -78,16 +78,7 @@ impl KeyLoader {
     /// Opens all of `uploads`. The segment's hash shows that they are the bytes that were checked.
     pub(super) async fn load_keys(self: &Arc<Self>, uploads: UploadSet) -> Result<LoadedKeys> {
         let bytes = self.storage.load_blob(BlobId::Segment(uploads.segment), &[]).await?;
-        self.open_uploads(Segment { id: uploads.segment, bytes }, uploads, Priority::Publication).await
-    }
-
-    /// Opens the `uploads` of a verified `segment`, which another worker has authenticated.
-    pub(super) async fn open_uploads(
-        self: &Arc<Self>,
-        segment: Segment,
-        uploads: UploadSet,
-        priority: Priority,
-    ) -> Result<LoadedKeys> {
+        let (segment, priority) = (Segment { id: uploads.segment, bytes }, Priority::Publication);
         let decode = move |loader: &Self| -> Result<Vec<(usize, StoredUpload)>> {
             let encodings = segment.split_uploads(&loader.identity.deployment)?;
             let decode_one = |index: usize| {

@@ -7,20 +7,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use duet_control::aggregation::UploadSet;
 use duet_dpf::{Challenge, CheckState, RangeChallenge};
 use duet_ledger::SegmentId;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{MutableParameters, Round, Version, WorkerSecrets};
+use duet_protocol::{MutableParameters, Request, Round, Version, WorkerSecrets};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
-use crate::Failure;
+use crate::api::SecretShare;
 use crate::worker::aggregation::{Challenges, SegmentKeys};
 use crate::worker::compute::Priority;
+use crate::{Failure, Segment};
 
 /// The current verify key and the one before it. Each table has 8 bytes a row.
 const MAX_SPARSITY_CHALLENGES: usize = 2;
@@ -68,6 +71,32 @@ impl<K: Ord, V, const N: usize> Cache<K, V, N> {
 }
 
 impl Ingest {
+    /// Decodes the key of each upload of `segment` that has one of `shares`.
+    pub(super) async fn decode_keys(
+        self: &Arc<Self>,
+        segment: &Segment,
+        shares: Vec<Option<SecretShare>>,
+    ) -> Result<SegmentKeys, Failure> {
+        let segment = segment.clone();
+        let decode = move |ingest: &Self| {
+            let (catalog, party) = (ingest.evaluator.catalog(), ingest.identity.party);
+            let uploads = segment.split_uploads(&ingest.identity.deployment)?;
+            ensure!(
+                shares.len() == uploads.len(),
+                "the segment has {} uploads and {} shares",
+                uploads.len(),
+                shares.len()
+            );
+            let keys = shares.par_iter().zip(uploads).map(|(share, upload)| {
+                let public_share = &upload[Request::locate_update_share(catalog)];
+                share.as_ref().map(|share| share.decode_key(catalog, party, public_share)).transpose()
+            });
+            Ok(SegmentKeys::new(keys.collect::<Result<_, _>>()?, &ingest.faults))
+        };
+        let keys = self.compute.run_with(self, Priority::Check, decode).await;
+        keys.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))
+    }
+
     /// Starts the checks of each open key of `segment`, and evaluates the keys into the accumulator of `round`.
     /// `base_versions` and the result have one element for each upload.
     pub(super) async fn start_checks(

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{Member, WorkerId, WorkerInfo};
-use duet_dpf::{CheckState, UpdateKey};
+use duet_dpf::CheckState;
 use duet_ledger::BlobId;
 use duet_protocol::{Round, Version};
 use duet_transport::Side;
 
 use super::Ingest;
-use crate::api::EvaluateSegment;
-use crate::worker::aggregation::SegmentKeys;
+use crate::api::{EvaluateSegment, SecretShare};
 use crate::worker::compute::Priority;
+use crate::worker::keyring::OpenedUpload;
 use crate::worker::storage::check_hash;
 use crate::{Failure, Segment};
 
@@ -21,24 +21,25 @@ use crate::{Failure, Segment};
 pub(super) type StartedChecks = (WorkerId, Vec<CheckState>);
 
 impl Ingest {
-    /// Stores this operator's copies of `segment`, and starts the checks of its `keys` while evaluating them into `round`.
+    /// Stores this operator's copies of `segment`, and starts the checks of its `uploads` while evaluating them into `round`.
     pub(super) async fn store_and_evaluate(
         self: &Arc<Self>,
         segment: &Segment,
-        (keys, base_versions): (Vec<UpdateKey>, Vec<Version>),
+        uploads: Vec<OpenedUpload>,
         round: Option<Round>,
     ) -> Result<StartedChecks, Failure> {
         let (blob, evaluators) = (BlobId::Segment(segment.id), self.list_evaluators());
+        let uploads = Vec::from_iter(
+            uploads.into_iter().map(|upload| (upload.request.get_header().version, upload.secret_share)),
+        );
         if evaluators.is_empty() {
-            let keys = SegmentKeys::new(keys.into_iter().map(Some).collect(), &self.faults);
-            let evaluate = self.check_and_claim(segment, keys, &base_versions, round);
+            let evaluate = self.check_and_claim(segment, uploads, round);
             let (checks, ()) = tokio::try_join!(evaluate, self.storage.store_copies(blob, segment.bytes.clone()))?;
             return Ok((self.identity.id, checks));
         }
-        let upload_count = keys.len();
-        drop(keys);
+        let upload_count = uploads.len();
         let delegate = async {
-            let request = EvaluateSegment { id: segment.id, bytes: segment.bytes.clone(), base_versions, round };
+            let request = EvaluateSegment { id: segment.id, bytes: segment.bytes.clone(), uploads, round };
             let (evaluator, checks) =
                 self.network.call_least_busy(Side::Own, evaluators, request, upload_count).await?;
             self.storage.store_replicas(blob, segment.bytes.clone(), &[evaluator]).await?;
@@ -49,16 +50,15 @@ impl Ingest {
 
     pub(super) async fn handle_evaluate_segment(
         self: Arc<Self>,
-        EvaluateSegment { id, bytes, base_versions, round }: EvaluateSegment,
+        EvaluateSegment { id, bytes, uploads, round }: EvaluateSegment,
     ) -> Result<Result<Vec<CheckState>, Failure>> {
-        let _permit = match self.admission.admit_relay(base_versions.len()) {
+        let _permit = match self.admission.admit_relay(uploads.len()) {
             Ok(permit) => permit,
             Err(failure) => return Ok(Err(failure)),
         };
         let blob = BlobId::Segment(id);
         let segment = Segment { id, bytes: self.compute.run(Priority::Check, move || check_hash(blob, bytes)).await? };
-        let keys = self.first_pass.open_segment(segment.clone(), base_versions.len()).await?;
-        let evaluate = self.check_and_claim(&segment, keys, &base_versions, round);
+        let evaluate = self.check_and_claim(&segment, uploads, round);
         Ok(tokio::try_join!(evaluate, self.storage.store_locally(blob, segment.bytes.clone()))
             .map(|(checks, ())| checks))
     }
@@ -66,11 +66,12 @@ impl Ingest {
     async fn check_and_claim(
         self: &Arc<Self>,
         segment: &Segment,
-        keys: SegmentKeys,
-        base_versions: &[Version],
+        uploads: Vec<(Version, SecretShare)>,
         round: Option<Round>,
     ) -> Result<Vec<CheckState>, Failure> {
-        let base_versions: Vec<_> = base_versions.iter().copied().map(Some).collect();
+        let (base_versions, shares): (Vec<_>, _) =
+            uploads.into_iter().map(|(version, share)| (Some(version), Some(share))).unzip();
+        let keys = self.decode_keys(segment, shares).await?;
         let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;
         // An earlier claim would also come from the worker of a hedged call that is then cancelled.
         self.first_pass.claim_segment(segment.id, keys);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use duet_control::{CheckOutcome, Event, WorkerId, WorkerInfo};
 use duet_protocol::http::{ErrorCode, Outcome};
-use duet_protocol::{Digest, Payload, Request, RequestKind};
+use duet_protocol::{Digest, Party, Payload, Request, RequestKind};
 use duet_transport::Side;
 use futures::future::join_all;
 
@@ -64,7 +64,8 @@ impl Ingest {
         self: Arc<Self>,
         RepeatCheck { upload, transcript }: RepeatCheck,
     ) -> Result<CheckResult> {
-        let request = Request::decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
+        let decode = if self.identity.party == Party::Leader { Request::decode } else { Request::decode_stored };
+        let request = decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
         // If the caller has damaged the bytes since it authenticated them, this result outvotes its own.
         if let Err(error) = request.verify_signature() {
             return Ok(Err(error.into()));

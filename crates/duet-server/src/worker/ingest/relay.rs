@@ -53,11 +53,11 @@ impl Ingest {
             let requests =
                 self.keyring.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
             let split = |opened: Result<_, Failure>| match opened {
-                Ok(OpenedUpload { request, device, key }) => (Ok((request, device)), Some(key)),
+                Ok(OpenedUpload { request, device, secret_share }) => (Ok((request, device)), Some(secret_share)),
                 Err(failure) => (Err(failure), None),
             };
-            let (uploads, keys): (Vec<_>, _) = self.open_uploads(requests).await.into_iter().map(split).unzip();
-            let keys = SegmentKeys::new(keys, &self.faults);
+            let (uploads, shares): (Vec<_>, _) = self.open_uploads(requests).await.into_iter().map(split).unzip();
+            let keys = self.decode_keys(&segment, shares).await?;
             let get_version = |upload: &Result<(Request, _), _>| Some(upload.as_ref().ok()?.0.get_header().version);
             let base_versions: Vec<_> = uploads.iter().map(get_version).collect();
             let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;

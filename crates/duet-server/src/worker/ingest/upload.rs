@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{CheckOutcome, TIMING, WorkerId, WorkerShortage};
-use duet_dpf::{CheckState, UpdateKey};
+use duet_dpf::CheckState;
 use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{OutcomeQuery, Request, Version};
@@ -20,7 +20,7 @@ use crate::primary::create_backoff;
 use crate::worker::admission::BatchPermit;
 use crate::worker::batching::{Job, fail_batch, respond_to_failures};
 use crate::worker::compute::Priority;
-use crate::worker::keyring::{Token, authenticate_request};
+use crate::worker::keyring::{OpenedUpload, Token, authenticate_request};
 use crate::worker::storage::create_disk_full_failure;
 use crate::{Failure, Segment};
 
@@ -121,7 +121,7 @@ impl Ingest {
             return;
         }
         let stored = tokio::select! {
-            result = self.store_segment(epoch, &jobs, opened.into_iter().map(|upload| upload.key).collect()) => result,
+            result = self.store_segment(epoch, &jobs, opened) => result,
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
         let (result, outcomes) = match stored {
@@ -159,7 +159,7 @@ impl Ingest {
         self: &Arc<Self>,
         epoch: u64,
         jobs: &[Job],
-        keys: Vec<UpdateKey>,
+        uploads: Vec<OpenedUpload>,
     ) -> Result<StoredSegment, Failure> {
         let mut helpers =
             self.network.list_neighbors(Side::Peer, |member| member.has_space && member.role.evaluates_uploads());
@@ -178,8 +178,7 @@ impl Ingest {
         let fingerprints = self.list_fingerprints(&base_versions).await?;
         let relay = RelaySegment { segment: segment.bytes.clone(), tokens, fingerprints, round };
         let (checks, messages) = tokio::try_join!(
-            self.metrics
-                .time_stage("upload_evaluation", self.store_and_evaluate(&segment, (keys, base_versions), round)),
+            self.metrics.time_stage("upload_evaluation", self.store_and_evaluate(&segment, uploads, round)),
             self.metrics
                 .time_stage("upload_relay", self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len()))
         )?;

@@ -25,7 +25,6 @@ use tokio::time::Instant;
 use super::segment_keys::{KeyLoader, LoadedKeys, SegmentKeys};
 use super::sum::Sum;
 use super::throughput::Throughput;
-use crate::Segment;
 use crate::monitor::WorkerMetrics;
 use crate::worker::Shared;
 use crate::worker::compute::{Compute, Priority};
@@ -120,12 +119,6 @@ impl FirstPass {
         self.state.lock().arrivals.push_back(Arrival { round, challenges, uploads, keys, response });
         self.work_signal.notify_one();
         Ok(receiver.await.context("the worker is stopping")??)
-    }
-
-    /// Opens the first `upload_count` uploads of a verified `segment`, which another worker has authenticated.
-    pub(crate) async fn open_segment(&self, segment: Segment, upload_count: usize) -> Result<SegmentKeys> {
-        let uploads = UploadSet { segment: segment.id, mask: !u64::MAX.unbounded_shl(upload_count as u32) };
-        self.loader.open_uploads(segment, uploads, Priority::Check).await?.into_current()
     }
 
     /// Asks the primary for the batches of `segment`, and keeps its `keys` for them.
