@@ -22,7 +22,8 @@ suspend fun trainAndRecommend(phone: Phone) {
     val report = phone.runSession()
     println("upload ${report.ack.uploadId} is in round ${report.ack.round}")
 
-    for (track in phone.recommend(ratings = null, candidates = (0u..<300u).toList(), count = 5u)) {
+    phone.refreshCache()
+    for (track in phone.recommendTracks(count = 5u)) {
         println("track ${track.row}: ${"%.2f".format(track.value)}")
     }
 }

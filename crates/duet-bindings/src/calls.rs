@@ -84,6 +84,14 @@ impl Storage for TrackedStorage {
     fn store_sent_count(&mut self, bytes: Bytes) -> io::Result<()> {
         self.storage.store_sent_count(bytes)
     }
+
+    fn load_cache(&mut self) -> io::Result<Option<Bytes>> {
+        self.storage.load_cache()
+    }
+
+    fn store_cache(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.storage.store_cache(bytes)
+    }
 }
 
 /// The running calls of one phone.

@@ -9,6 +9,7 @@ extern crate uniffi as real_uniffi;
 mod calls;
 #[expect(unsafe_code, reason = "it wraps a function of the C interface")]
 mod ffi;
+mod home_screen;
 mod options;
 mod ratings;
 
@@ -16,12 +17,13 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, Diagnosis, Error, PacingLimits, Recommender, VerifiedAck};
+use duet_client::{Connection, Diagnosis, Error, ErrorCode, HomeScreen, PacingLimits, Recommender, VerifiedAck};
 use real_uniffi::{deps, *};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use self::calls::Calls;
 pub use self::calls::Cancellation;
+pub use self::home_screen::{CacheInfo, SimilarTrack};
 pub use self::options::PhoneOptions;
 pub use self::ratings::Rating;
 use self::ratings::RatingStore;
@@ -55,6 +57,7 @@ struct Device {
 struct Clients {
     phone: Arc<Mutex<duet_client::Phone>>,
     recommender: Arc<Mutex<Recommender>>,
+    home_screen: HomeScreen,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -175,7 +178,12 @@ impl Phone {
         let public_key = phone.get_public_key().to_string();
         let cancellation_delay_ms = PacingLimits::draw_failure_delay().as_millis() as u64;
         let device = Device {
-            clients: Some(Clients { phone: Arc::new(Mutex::new(phone)), recommender }).into(),
+            clients: Some(Clients {
+                home_screen: phone.get_home_screen().clone(),
+                phone: Arc::new(Mutex::new(phone)),
+                recommender,
+            })
+            .into(),
             token: None.into(),
             ratings,
             next_session_delay_ms: AtomicU64::default(),
@@ -280,6 +288,9 @@ pub enum DuetError {
     /// The SDK has a bug. The state is intact.
     #[error("the SDK failed: {0}")]
     Internal(String),
+    /// The phone has no cache yet. Call `refresh_cache`.
+    #[error(transparent)]
+    RefreshRequired(Error),
 }
 
 impl From<Error> for DuetError {
@@ -291,6 +302,8 @@ impl From<Error> for DuetError {
             (Some(Diagnosis::OutdatedSdk), _) => Self::OutdatedSdk(error),
             _ if error.requires_new_token() => Self::TokenRequired(error),
             _ if error.ends_upload() => Self::Rejected(error),
+            (_, Error::MissingCache) => Self::RefreshRequired(error),
+            _ if error.get_code() == Some(ErrorCode::NoIndex) => Self::InvalidArgument(error),
             (_, Error::Storage(_)) => Self::Storage(error),
             (_, Error::InvalidArgument(_) | Error::Key(_)) if !error.is_transient() => Self::InvalidArgument(error),
             _ => Self::Unavailable(error),

@@ -52,15 +52,20 @@ impl RatingStore {
 
     /// Returns `ratings`, or else those of [`Self::set_ratings`], once the call may send its first request.
     pub(crate) async fn start_call(&self, ratings: Option<Vec<Rating>>) -> Result<(Ratings, CallGuard<'_>), Error> {
-        let ratings =
-            ratings.map(|ratings| self.convert_ratings(ratings)).or_else(|| self.state.lock().ratings.clone());
-        let message = "the phone has no ratings: call set_ratings, or pass them to this call";
-        let ratings = ratings.ok_or_else(|| Error::InvalidArgument(message.into()))?;
+        let ratings = self.get_ratings(ratings)?;
         let resume_at = self.state.lock().resume_at;
         if let Some(resume_at) = resume_at.filter(|resume_at| *resume_at > Instant::now()) {
             sleep_until(resume_at).await;
         }
         Ok((ratings, self.track_call()))
+    }
+
+    /// Returns `ratings`, or else those of [`Self::set_ratings`], for a call that sends nothing.
+    pub(crate) fn get_ratings(&self, ratings: Option<Vec<Rating>>) -> Result<Ratings, Error> {
+        let ratings =
+            ratings.map(|ratings| self.convert_ratings(ratings)).or_else(|| self.state.lock().ratings.clone());
+        let message = "the phone has no ratings: call set_ratings, or pass them to this call";
+        ratings.ok_or_else(|| Error::InvalidArgument(message.into()))
     }
 
     pub(crate) fn track_call(&self) -> CallGuard<'_> {

@@ -36,6 +36,9 @@ struct Cancel {
         let phone = try openPhone(uploadDelayMs: 0)
         let report = try await phone.runSession(ratings: ratings)
         let tracks = try await phone.recommend(ratings: ratings, candidates: Array(0..<300), count: 5)
-        print("is_resumed=\(report.isResumed) track_count=\(tracks.count)")
+        _ = try await phone.refreshCache(ratings: ratings)
+        let best = try phone.recommendTracks(count: 10, ratings: ratings)
+        let similar = try phone.findSimilarTracks(row: best[0].row, count: 3, excludedRows: [best[1].row])
+        print("is_resumed=\(report.isResumed) track_counts=\([tracks.count, best.count, similar.count])")
     }
 }

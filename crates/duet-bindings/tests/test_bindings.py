@@ -26,6 +26,7 @@ from duet_sdk import (
     Phone,
     PhoneOptions,
     Rating,
+    RefreshRequiredError,
     StorageError,
     TokenRequiredError,
     UnavailableError,
@@ -87,6 +88,46 @@ def test_recommendations_are_the_unrated_candidates(cluster: Cluster, tmp_path: 
     tracks = asyncio.run(phone.recommend(RATINGS, list(range(200, 560)), 1000))
     assert sorted(track.row for track in tracks) == list(range(200, 500))
     assert all(1 <= track.value <= 5 for track in tracks) and len({track.value for track in tracks}) > 1
+
+
+def test_home_screen_example_shows_its_cache_again_without_a_token(cluster: Cluster, tmp_path: Path) -> None:
+    command = [sys.executable, str(CRATE / "examples" / "home_screen.py"), str(cluster.deployment)]
+    output = subprocess.check_output([*command, str(cluster.issuer_key), str(tmp_path)], text=True)
+    assert output.count("  track ") == 25, output
+    assert subprocess.check_output([*command, "missing.key", str(tmp_path)], text=True) == output
+
+
+def test_cache_serves_recommendations_during_a_session(cluster: Cluster, tmp_path: Path) -> None:
+    async def check_cache(phone: Phone) -> None:
+        with pytest.raises(RefreshRequiredError):
+            phone.recommend_tracks(10)
+        assert phone.get_cache_info() is None
+        assert re.fullmatch("/v2/index/[0-9a-f]{64}", str(await phone.get_public_index_path()))
+        info = await phone.refresh_cache(public_part=b"ignored")
+        assert info.index_version == (phone.get_cache_info() or pytest.fail("no cache")).index_version
+
+    with open_phone(cluster, tmp_path) as phone:
+        enroll_phone(cluster, phone)
+        phone.set_ratings(RATINGS)
+        asyncio.run(check_cache(phone))
+
+    async def recommend_during_session(phone: Phone) -> None:
+        session = asyncio.create_task(phone.run_session(RATINGS))
+        await asyncio.sleep(0)
+        rows = [track.row for track in phone.recommend_tracks(10, ratings=RATINGS)]
+        assert len(rows) == 10 and not {rating.row for rating in RATINGS} & set(rows)
+        assert [track.row for track in phone.recommend_tracks(5, set(rows[:5]), RATINGS)][0] in rows[5:]
+        assert rows[1] not in [track.row for track in phone.find_similar_tracks(rows[0], 1000, [rows[1]])]
+        for excluded_row in (-1, 1000):
+            with pytest.raises(InvalidArgumentError):
+                phone.recommend_tracks(10, [excluded_row], RATINGS)
+        assert session.cancel()
+
+    with Phone(cluster.deployment.read_text(), str(tmp_path), PhoneOptions(upload_delay_ms=3_600_000)) as phone:
+        enroll_phone(cluster, phone)
+        asyncio.run(recommend_during_session(phone))
+    with pytest.raises(CancelledError):
+        phone.recommend_tracks(10, ratings=RATINGS)
 
 
 def test_cancelled_session_leaves_the_phone_usable(cluster: Cluster, tmp_path: Path) -> None:
@@ -328,7 +369,7 @@ def test_cancelling_a_swift_task_ends_its_session(cluster: Cluster, tmp_path: Pa
     token = issue_token(cluster, open_phone(cluster, tmp_path))
     command = [str(argument) for argument in (tmp_path / "cancel", cluster.deployment, tmp_path, token)]
     output = subprocess.check_output(command, env=os.environ | {"LD_LIBRARY_PATH": library_directory}, text=True)
-    assert output == "is_resumed=true track_count=5\n"
+    assert output == "is_resumed=true track_counts=[5, 10, 3]\n"
 
 
 def test_phone_that_is_closed_during_a_slow_write_can_be_reopened(cluster: Cluster, tmp_path: Path) -> None:

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use duet_protocol::UploadId;
 use duet_protocol::http::{ErrorCode, Outcome, Problem, Window};
+use duet_protocol::{UploadId, Version};
 
 use crate::Diagnosis;
 
@@ -39,6 +39,10 @@ pub enum Error {
     Timeout(String, Duration),
     #[error("the phone has no device token: call set_tokens")]
     MissingToken,
+    #[error("the phone has no cache of the index: call refresh_cache")]
+    MissingCache,
+    #[error("the operators have replaced index {0} during the refresh")]
+    ReplacedIndex(Version),
     #[error("the outbox already holds an upload: call flush_outbox")]
     OutboxFull,
     #[error("invalid argument: {0}")]
@@ -120,6 +124,7 @@ impl Error {
             | Self::Discovery(_)
             | Self::ExpiredSealingKey { .. }
             | Self::SendLimit { .. }
+            | Self::ReplacedIndex(_)
             | Self::Key(duet_dpf::Error::DamagedKey)
             | Self::Timeout(..) => true,
             _ => false,

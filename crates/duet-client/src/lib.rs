@@ -16,14 +16,14 @@ pub use connection::{
     Attempt, BodyStream, Connection, ConnectionOptions, FetchedRows, Interceptor, SealedFetch, VerifiedAck, Worker,
 };
 pub use diagnosis::Diagnosis;
-pub use duet_model::{Rating, Row};
+pub use duet_model::{Rating, Recommendation, Row};
 pub use duet_protocol::http::{ErrorCode, Outcome, Window};
 pub use duet_protocol::{Deployment, MutableParameters, PublicKey, Round, UploadId, Version, join_tokens};
 pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{
-    FetchedTree, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, Recommender, SessionKeys, SessionReport,
-    TrainingInput, UpdateKeys,
+    CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, Recommender,
+    SessionKeys, SessionReport, TrainingInput, UpdateKeys,
 };
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

@@ -31,6 +31,18 @@ pub trait Storage: Send + 'static {
     fn store_sent_count(&mut self, _bytes: Bytes) -> io::Result<()> {
         Ok(())
     }
+
+    /// Returns the bytes of the last [`Storage::store_cache`], or `None` if there are none. The phone ignores an error.
+    fn load_cache(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(None)
+    }
+
+    /// Atomically replaces a third value of up to 2 MB, the cache of the home screen. It names rated rows too.
+    ///
+    /// The default stores nothing, so that a reopened phone needs a refresh.
+    fn store_cache(&mut self, _bytes: Bytes) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Storage that lasts as long as any of its clones. It is for simulations and tests.
@@ -39,6 +51,7 @@ pub struct MemoryStorage {
     /// The bytes without their trailing zeros, and their whole length. A simulator cannot hold the padding of every phone.
     state: Arc<Mutex<Option<(Bytes, usize)>>>,
     sent_count: Arc<Mutex<Option<Bytes>>>,
+    cache: Arc<Mutex<Option<Bytes>>>,
 }
 
 impl Storage for MemoryStorage {
@@ -65,9 +78,18 @@ impl Storage for MemoryStorage {
         *self.sent_count.lock() = Some(bytes);
         Ok(())
     }
+
+    fn load_cache(&mut self) -> io::Result<Option<Bytes>> {
+        Ok(self.cache.lock().clone())
+    }
+
+    fn store_cache(&mut self, bytes: Bytes) -> io::Result<()> {
+        *self.cache.lock() = Some(bytes);
+        Ok(())
+    }
 }
 
-/// Storage in a directory: the files `state` and `sent-count` each hold their bytes followed by their BLAKE3 hash.
+/// Storage in a directory: the files `state`, `sent-count` and `cache` each hold their bytes followed by their BLAKE3 hash.
 #[derive(Debug)]
 pub struct FileStorage {
     directory: PathBuf,
@@ -109,14 +131,17 @@ impl FileStorage {
         self.directory.join("sent-count")
     }
 
+    fn get_cache_path(&self) -> PathBuf {
+        self.directory.join("cache")
+    }
+
     fn read_state(&mut self) -> io::Result<Option<Bytes>> {
         self.sync_rename()?;
         read_checked_file(&self.get_state_path())
     }
 
     fn write_state(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let write = |file: &mut File| file.write_all(bytes).and_then(|()| file.write_all(&hash_bytes(bytes).0));
-        let result = duet_io::replace_file(&self.get_state_path(), &self.directory.join("state.tmp"), write);
+        let result = write_checked_file(&self.get_state_path(), bytes);
         self.is_synced = result.is_ok();
         result
     }
@@ -159,6 +184,19 @@ impl Storage for FileStorage {
         file.write_all(&contents)?;
         file.set_len(contents.len() as u64)
     }
+
+    fn load_cache(&mut self) -> io::Result<Option<Bytes>> {
+        read_checked_file(&self.get_cache_path())
+    }
+
+    fn store_cache(&mut self, bytes: Bytes) -> io::Result<()> {
+        write_checked_file(&self.get_cache_path(), &bytes).map_err(|error| add_path(&self.get_cache_path(), error))
+    }
+}
+
+fn write_checked_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let write = |file: &mut File| file.write_all(bytes).and_then(|()| file.write_all(&hash_bytes(bytes).0));
+    duet_io::replace_file(path, &path.with_extension("tmp"), write)
 }
 
 fn read_checked_file(path: &Path) -> io::Result<Option<Bytes>> {

@@ -28,6 +28,8 @@ pub enum Error {
     RecordMismatch(Version),
     #[error("the Gram matrix of version {0} is not the one that its record names")]
     GramMismatch(Version),
+    #[error("the public part of index {0} is not the one that its record names")]
+    IndexMismatch(Version),
     #[error("the ack does not prove the inclusion of upload {0}")]
     NotIncluded(UploadId),
     #[error("the response is from version {actual}, expected at least {minimum}")]

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{Catalog, FetchDecoder, ServingRow};
 use duet_model::Gram;
 
-use crate::{Deployment, Digest, Domain, Error, Payload, Secret, SignedVersion, Version, VersionRecord};
+use crate::{Deployment, Digest, Domain, Error, IndexRecord, Payload, Secret, SignedVersion, Version, VersionRecord};
 
 /// The bytes of the mask that are generated at once.
 const MASK_CHUNK_BYTES: usize = 4096;
@@ -28,26 +28,30 @@ impl MaskSecret {
     ///
     /// Each call draws a new nonce. The leader can send a request twice, and two different answers under one mask would
     /// show it some of the helper's selection bits.
-    pub fn mask_answer(
-        &self,
-        record: &VersionRecord,
-        mut answer: Vec<u8>,
-        rng: &mut impl rand::CryptoRng,
-    ) -> MaskedAnswer {
-        let mut nonce = [0; 16];
-        rng.fill_bytes(&mut nonce);
-        self.apply_mask(record, nonce, &mut answer);
-        MaskedAnswer { nonce, bytes: answer.into() }
+    pub fn mask_answer(&self, record: &VersionRecord, answer: Vec<u8>, rng: &mut impl rand::CryptoRng) -> MaskedAnswer {
+        mask_bytes(|nonce| self.derive_key(record, nonce), answer, rng)
     }
 
     /// Removes the mask. The result is pseudorandom unless the helper answered this fetch from the version of `record`.
     pub fn unmask_answer(&self, record: &VersionRecord, answer: &MaskedAnswer) -> Vec<u8> {
-        let mut bytes = answer.bytes.to_vec();
-        self.apply_mask(record, answer.nonce, &mut bytes);
-        bytes
+        apply_mask(&self.derive_key(record, answer.nonce), answer.bytes.to_vec())
     }
 
-    fn apply_mask(&self, record: &VersionRecord, nonce: [u8; 16], answer: &mut [u8]) {
+    /// Does the same as [`Self::mask_answer`], for the helper's answers from all planes of the index of `record`.
+    pub fn mask_page_answer(
+        &self,
+        record: &IndexRecord,
+        answer: Vec<u8>,
+        rng: &mut impl rand::CryptoRng,
+    ) -> MaskedAnswer {
+        mask_bytes(|nonce| self.derive_page_key(record, nonce), answer, rng)
+    }
+
+    pub(crate) fn unmask_page_answer(&self, record: &IndexRecord, answer: &MaskedAnswer) -> Vec<u8> {
+        apply_mask(&self.derive_page_key(record, answer.nonce), answer.bytes.to_vec())
+    }
+
+    fn derive_key(&self, record: &VersionRecord, nonce: [u8; 16]) -> Secret {
         let mut key = self.secret.derive(Domain::FetchMask, &(self.message_id, record.compute_hash(), nonce));
         // The leader could otherwise hide changed parameters or the Gram matrix from a phone, by sending the folded record.
         if let Some(parameters) = &record.changes.parameters {
@@ -56,12 +60,31 @@ impl MaskSecret {
         if let Some(gram_hash) = &record.gram_hash {
             key = key.derive(Domain::Gram, gram_hash);
         }
-        let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&key.0).finalize_xof(), [0; MASK_CHUNK_BYTES]);
-        for chunk in answer.chunks_mut(MASK_CHUNK_BYTES) {
-            stream.fill(&mut mask[..chunk.len()]);
-            duet_dpf::add_answer(chunk, &mask);
-        }
+        key
     }
+
+    fn derive_page_key(&self, record: &IndexRecord, nonce: [u8; 16]) -> Secret {
+        self.secret.derive(Domain::PageMask, &(self.message_id, record, nonce))
+    }
+}
+
+fn mask_bytes(
+    derive_key: impl FnOnce([u8; 16]) -> Secret,
+    answer: Vec<u8>,
+    rng: &mut impl rand::CryptoRng,
+) -> MaskedAnswer {
+    let mut nonce = [0; 16];
+    rng.fill_bytes(&mut nonce);
+    MaskedAnswer { nonce, bytes: apply_mask(&derive_key(nonce), answer).into() }
+}
+
+fn apply_mask(key: &Secret, mut answer: Vec<u8>) -> Vec<u8> {
+    let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&key.0).finalize_xof(), [0; MASK_CHUNK_BYTES]);
+    for chunk in answer.chunks_mut(MASK_CHUNK_BYTES) {
+        stream.fill(&mut mask[..chunk.len()]);
+        duet_dpf::add_answer(chunk, &mask);
+    }
+    answer
 }
 
 /// An answer under the mask that only the helper and the phone can compute.

@@ -11,6 +11,10 @@ use crate::{Digest, Round, SealingKeys};
 pub const SERVICE_PATH: &str = "/v2/service";
 /// `POST` a fetch [`Request`](crate::Request) with a bearer token: an encoded [`FetchResponse`](crate::FetchResponse).
 pub const FETCH_PATH: &str = "/v2/fetch";
+/// `POST` a page fetch [`Request`](crate::Request) with a bearer token: an encoded [`MaskedAnswer`](crate::MaskedAnswer).
+pub const PAGES_PATH: &str = "/v2/pages";
+/// `GET`: the newest [`SignedIndex`](crate::SignedIndex) in JSON. With `/HASH` appended: the public part that has this hash.
+pub const INDEX_PATH: &str = "/v2/index";
 /// `POST` an upload [`Request`](crate::Request) with a bearer token: an encoded [`Ack`](crate::Ack).
 pub const UPLOAD_PATH: &str = "/v2/upload";
 /// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: an encoded [`Ack`](crate::Ack).
@@ -173,6 +177,8 @@ pub enum ErrorCode {
     OutOfRange,
     /// The device has reached its limit of listed uploads, or of failed range checks, in this epoch.
     DeviceLimit,
+    /// The rule in force has no index.
+    NoIndex,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -184,7 +190,7 @@ impl ErrorCode {
         match self {
             Self::Malformed | Self::Unauthenticated | Self::UnsupportedVersion => 400,
             Self::Unauthorized | Self::TokenExpired => 401,
-            Self::NotFound => 404,
+            Self::NotFound | Self::NoIndex => 404,
             Self::SlowRequest => 408,
             Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree => 409,
             Self::Expired | Self::ListsDeleted | Self::KeyExpired => 410,

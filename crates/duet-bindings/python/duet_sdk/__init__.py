@@ -1,6 +1,6 @@
 """The Duet phone SDK: private training and recommendations."""
 
-from ._generated.duet_sdk import Ack, Cancellation, DuetError, PhoneOptions, Rating, SessionReport
+from ._generated.duet_sdk import Ack, CacheInfo, Cancellation, DuetError, PhoneOptions, Rating, SessionReport, SimilarTrack
 from ._phone import ERROR_CLASSES as _variants
 from ._phone import Phone
 
@@ -10,6 +10,7 @@ InternalError = _variants["Internal"]
 InvalidArgumentError = _variants["InvalidArgument"]
 OutdatedDeploymentError = _variants["OutdatedDeployment"]
 OutdatedSdkError = _variants["OutdatedSdk"]
+RefreshRequiredError = _variants["RefreshRequired"]
 RejectedError = _variants["Rejected"]
 StorageError = _variants["Storage"]
 TokenRequiredError = _variants["TokenRequired"]
@@ -18,6 +19,7 @@ WrongClockError = _variants["WrongClock"]
 
 __all__ = [
     "Ack",
+    "CacheInfo",
     "Cancellation",
     "CancelledError",
     "CaptivePortalError",
@@ -29,8 +31,10 @@ __all__ = [
     "Phone",
     "PhoneOptions",
     "Rating",
+    "RefreshRequiredError",
     "RejectedError",
     "SessionReport",
+    "SimilarTrack",
     "StorageError",
     "TokenRequiredError",
     "UnavailableError",

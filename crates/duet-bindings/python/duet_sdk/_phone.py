@@ -8,12 +8,12 @@ import math
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, ValuesView
+from collections.abc import Awaitable, Callable, Iterable, Iterator, ValuesView
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 from ._generated import duet_sdk as generated
-from ._generated.duet_sdk import Ack, Cancellation, DuetError, PhoneOptions, Rating, SessionReport
+from ._generated.duet_sdk import Ack, CacheInfo, Cancellation, DuetError, PhoneOptions, Rating, SessionReport, SimilarTrack
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -72,6 +72,37 @@ class Phone(generated.Phone):
         """Returns the best `count` of the `candidates` that are not in `ratings`, best first."""
         _check_ratings_type(ratings)
         return await self._run_call(super().recommend, ratings, list(candidates), count, cancellation)
+
+    async def refresh_cache(  # type: ignore[override]
+        self,
+        ratings: list[Rating] | None = None,
+        public_part: bytes | None = None,
+        cancellation: Cancellation | None = None,
+    ) -> CacheInfo:
+        """Privately fetches the tracks of the whole catalog that are nearest to `ratings`, and stores them."""
+        _check_ratings_type(ratings)
+        return await self._run_call(super().refresh_cache, ratings, public_part, cancellation)
+
+    async def get_public_index_path(  # type: ignore[override]
+        self, cancellation: Cancellation | None = None
+    ) -> str | None:
+        """Returns the path of the index's public part at a CDN, or None if the phone has that part already."""
+        return await self._run_call(super().get_public_index_path, cancellation)
+
+    def recommend_tracks(  # type: ignore[override]
+        self, count: int, excluded_rows: Iterable[int] = (), ratings: list[Rating] | None = None
+    ) -> list[Rating]:
+        """Returns the best `count` cached tracks that are in neither `ratings` nor `excluded_rows`, best first."""
+        _check_ratings_type(ratings)
+        with _convert_range_errors():
+            return super().recommend_tracks(count, list(excluded_rows), ratings)
+
+    def find_similar_tracks(  # type: ignore[override]
+        self, row: int, count: int, excluded_rows: Iterable[int] = ()
+    ) -> list[SimilarTrack]:
+        """Returns the `count` cached tracks that are nearest to the track `row`, or none if that is not cached."""
+        with _convert_range_errors():
+            return super().find_similar_tracks(row, count, list(excluded_rows))
 
     async def _run_limited_session(
         self, ratings: list[Rating] | None, cancellation: Cancellation | None

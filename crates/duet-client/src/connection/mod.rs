@@ -5,6 +5,7 @@ mod directory;
 mod discovery;
 mod exchange;
 mod fetch;
+mod index;
 mod interceptor;
 mod pool;
 mod queries;
@@ -19,8 +20,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, Outcome, TREE_HEADER, UPLOAD_PATH};
-use duet_protocol::{ACK_BYTES, Ack, Deployment, FetchResponse, Party, Request, RequestKind, Round, UploadId, Version};
+use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, Outcome, PAGES_PATH, TREE_HEADER, UPLOAD_PATH};
+use duet_protocol::{
+    ACK_BYTES, Ack, Deployment, FetchResponse, IndexRecord, Party, Request, RequestKind, Round, UploadId, Version,
+};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
@@ -295,9 +298,8 @@ impl Connection {
     ) -> Result<Bytes, Error> {
         let catalog = self.get_deployment().get_catalog();
         let (path, max_body_bytes) = match request.get_header().kind {
-            RequestKind::Fetch | RequestKind::PageFetch => {
-                (FETCH_PATH, FetchResponse::get_max_length(catalog) + FetchResponse::GRAM_SIZE_BYTES)
-            }
+            RequestKind::PageFetch => (PAGES_PATH, IndexRecord::get_response_length(self.get_deployment())),
+            RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(catalog) + FetchResponse::GRAM_SIZE_BYTES),
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
         let parts = match (request.as_bytes(), Request::locate_shared_levels(catalog).start) {

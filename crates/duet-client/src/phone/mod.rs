@@ -4,15 +4,18 @@ mod budget;
 mod delivery;
 mod expiry;
 mod fetch;
+mod home_screen;
 mod lost_history;
 mod outbox;
 mod pregenerated;
 mod recommendation;
+mod refresh;
 mod session;
 mod state;
 mod store;
 mod supplied;
 mod tree;
+mod validation;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -25,6 +28,7 @@ use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
 
 use self::budget::SendBudget;
+pub use self::home_screen::{CacheInfo, HomeScreen};
 pub use self::outbox::PreparedUpload;
 pub use self::pregenerated::{SessionKeys, UpdateKeys};
 pub use self::recommendation::{MAX_CANDIDATE_COUNT, Recommender};
@@ -62,6 +66,7 @@ pub struct Phone {
     connection: Connection,
     options: PhoneOptions,
     store: StateStore,
+    home_screen: HomeScreen,
     device_key: Arc<SigningKey>,
     token: Option<String>,
     /// The time before which a session sends nothing. It hides the work that depends on the ratings.
@@ -79,20 +84,22 @@ pub struct Phone {
 
 impl Phone {
     /// Opens the phone in `storage`. Empty storage becomes a new device with a fresh key. This call blocks.
-    pub fn open(connection: Connection, storage: impl Storage, options: PhoneOptions) -> Result<Self, Error> {
+    pub fn open(connection: Connection, mut storage: impl Storage, options: PhoneOptions) -> Result<Self, Error> {
         if options.upload_delay.is_empty() {
             return Err(Error::InvalidArgument(format!("upload_delay={:?} is an empty range", options.upload_delay)));
         }
+        let home_screen = HomeScreen::open(connection.clone(), storage.load_cache().ok().flatten().as_deref());
         let (store, state) = StateStore::open(storage, connection.get_deployment().get_id())?;
         state.next_worker_url.iter().for_each(|url| connection.suggest_worker(url));
         let device_key = Arc::new(SigningKey::from_seed(&state.device_seed));
-        Ok(Self::new(connection, options, store, device_key, state.sent_count))
+        Ok(Self::new(connection, options, store, home_screen, device_key, state.sent_count))
     }
 
     fn new(
         connection: Connection,
         options: PhoneOptions,
         store: StateStore,
+        home_screen: HomeScreen,
         device_key: Arc<SigningKey>,
         sent_count: Option<SentCount>,
     ) -> Self {
@@ -100,6 +107,7 @@ impl Phone {
             connection,
             options,
             store,
+            home_screen,
             device_key,
             token: None,
             resume_at: Instant::now(),

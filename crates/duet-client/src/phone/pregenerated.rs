@@ -38,7 +38,7 @@ impl Phone {
     /// Does the same as [`Phone::fetch_rows`] with `keys`, but fails after a response that fails verification.
     pub async fn fetch_with_keys(&mut self, keys: SessionKeys) -> Result<(FetchedRows, UpdateKeys), Error> {
         let SessionKeys { fetch_shares, decoder, update_shares } = keys;
-        let (fetch, ()) = &self.seal_fetch_key(move |_| Ok((fetch_shares, decoder, ()))).await?;
+        let (fetch, ()) = &self.seal_fetch_key(None, move |_| Ok((fetch_shares, decoder, ()))).await?;
         let (connection, token) = (&self.connection, self.get_token()?);
         let send = |worker| async move {
             match connection.send_fetch(&worker, token, fetch).await {

@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use duet_model::{Library, Predictor};
 use duet_protocol::{Request, RequestKind, Version};
 
-use super::Phone;
 use super::state::{SentCount, State};
+use super::validation::{validate_ratings, validate_row_indices};
+use super::{CacheInfo, Phone};
 use crate::connection::read_unix_time;
 use crate::{Error, FetchedRows, Rating};
 
@@ -33,13 +35,24 @@ impl Recommender {
     ) -> Result<Vec<Rating>, Error> {
         self.0.recommend(ratings, candidates, count).await
     }
+
+    /// See [`Phone::get_public_index_path`].
+    pub async fn get_public_index_path(&self) -> Result<Option<String>, Error> {
+        self.0.get_public_index_path().await
+    }
+
+    /// See [`Phone::refresh_cache`].
+    pub async fn refresh_cache(&mut self, ratings: &[Rating], public_part: Option<Bytes>) -> Result<CacheInfo, Error> {
+        self.0.refresh_cache(ratings, public_part).await
+    }
 }
 
 impl Phone {
     /// Returns a recommender that shares this phone's state, and starts with its token.
     pub fn create_recommender(&self) -> Recommender {
         let (connection, options) = (self.connection.clone(), self.options.clone());
-        let mut phone = Self::new(connection, options, self.store.clone(), self.device_key.clone(), None);
+        let mut phone =
+            Self::new(connection, options, self.store.clone(), self.home_screen.clone(), self.device_key.clone(), None);
         phone.token = self.token.clone();
         Recommender(phone)
     }
@@ -58,8 +71,8 @@ impl Phone {
         count: usize,
     ) -> Result<Vec<Rating>, Error> {
         self.check_candidate_count(candidates.len())?;
-        self.validate_row_indices(candidates.iter().copied())?;
-        let rated_rows = self.validate_ratings(ratings)?;
+        validate_row_indices(self.connection.get_deployment(), candidates.iter().copied())?;
+        let rated_rows = validate_ratings(self.connection.get_deployment(), ratings)?;
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let library = Library::select_ratings(
             &self.connection.get_deployment().get_parameters().learning,

@@ -1,6 +1,5 @@
 //! Training sessions and recommendations.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
 use super::outbox::Draft;
+use super::validation::validate_ratings;
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
 use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
@@ -48,7 +48,7 @@ pub struct SessionReport {
     pub ack: VerifiedAck,
     /// Whether the session only delivered the upload of an interrupted session, and did not train.
     pub is_resumed: bool,
-    /// The number of rows that were omitted because they had no slot in a key, about once in 2^38 sessions.
+    /// The number of rows that were omitted because they had no slot in a key, about once in 2^36 sessions.
     pub dropped_row_count: usize,
     /// The time after which the app should run the next session.
     pub next_session_delay: Duration,
@@ -170,7 +170,7 @@ impl Phone {
     /// Returns the ratings and the cover rows of a session. It precedes every request of the session, so that no interval
     /// between two of them includes it.
     async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<RowSelection, Error> {
-        self.validate_ratings(ratings)?;
+        validate_ratings(self.connection.get_deployment(), ratings)?;
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let parameters = self.connection.get_deployment().get_parameters();
         Ok(select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng))
@@ -199,7 +199,7 @@ impl Phone {
             ..
         } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
-        self.validate_ratings(&ratings)?;
+        validate_ratings(self.connection.get_deployment(), &ratings)?;
         self.record_lost_sessions(rated_row_indices).await?;
         let upload = self.fill_outbox(version, tree, move |participation, tree| {
             let min_version = participation.get_min_version();
@@ -248,30 +248,5 @@ impl Phone {
             dropped_row_count,
             tree,
         })
-    }
-
-    /// Returns the rated rows.
-    pub(super) fn validate_ratings(&self, ratings: &[Rating]) -> Result<HashSet<u32>, Error> {
-        self.validate_row_indices(ratings.iter().map(|rating| rating.row))?;
-        let settings = &self.connection.get_deployment().get_parameters().learning;
-        if ratings.iter().any(|rating| !settings.is_valid_rating(rating.value)) {
-            return Err(Error::InvalidArgument(format!(
-                "a rating's value is not finite, or not between min_rating={} and max_rating={}",
-                settings.min_rating, settings.max_rating
-            )));
-        }
-        let rated_rows: HashSet<u32> = ratings.iter().map(|rating| rating.row).collect();
-        if rated_rows.len() < ratings.len() {
-            return Err(Error::InvalidArgument("two ratings have the same row index".into()));
-        }
-        Ok(rated_rows)
-    }
-
-    pub(super) fn validate_row_indices(&self, mut row_indices: impl Iterator<Item = u32>) -> Result<(), Error> {
-        let row_count = self.connection.get_deployment().get_catalog().row_count();
-        if row_indices.any(|index| index >= row_count) {
-            return Err(duet_dpf::Error::RowOutOfRange { row_count }.into());
-        }
-        Ok(())
     }
 }

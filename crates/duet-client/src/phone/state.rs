@@ -37,6 +37,8 @@ pub(super) struct State {
     pub unknown_end_round: Round,
     /// Whether the phone has lost the history of some sessions, and has not had any rating since.
     pub awaits_ratings: bool,
+    /// The highest version of the index seen. No refresh accepts a lower one.
+    pub min_index_version: Version,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -95,6 +97,7 @@ impl State {
             unacked_uploads: Vec::new(),
             unknown_end_round: Round::default(),
             awaits_ratings: false,
+            min_index_version: Version::default(),
         }
     }
 

@@ -118,20 +118,28 @@ impl StateStore {
         Ok(self.storage.clone())
     }
 
-    async fn run_operation<T: Send + 'static>(
+    /// Runs `operation` on the storage and the state that it holds.
+    pub(super) async fn run_operation<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut dyn Storage, State) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let mut storage = self.clone_storage()?.lock_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
+        run_blocking(move || {
             let state = load_state(&mut *storage).map_err(Error::Storage)?;
             operation(&mut *storage, state)
-        });
-        task.await.unwrap_or_else(|error| match error.try_into_panic() {
-            Ok(payload) => std::panic::resume_unwind(payload),
-            Err(error) => Err(Error::Storage(error.into())),
         })
+        .await
     }
+}
+
+/// Runs `job` outside the async threads, and passes on its panic.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(job).await.unwrap_or_else(|error| match error.try_into_panic() {
+        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(error) => Err(Error::Storage(error.into())),
+    })
 }
 
 fn apply_change<T>(

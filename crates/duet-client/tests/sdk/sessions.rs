@@ -322,3 +322,19 @@ async fn a_recommender_does_not_wait_for_a_session_that_retries() {
     }
     assert_eq!(phone.get_min_version().await.unwrap(), Version(1));
 }
+
+#[tokio::test]
+async fn a_phone_accepts_neither_an_older_index_nor_one_that_only_the_leader_signs() {
+    let (cluster, storage) = (MockCluster::start(1), MemoryStorage::default());
+    let get_path = async |version: u64, is_forged: bool| {
+        cluster.lock().index_version = Version(version);
+        cluster.lock().forges_statements = is_forged;
+        let mut options = create_phone_options();
+        options.retry.timeout = Duration::ZERO;
+        open_phone_with(cluster.connect(), storage.clone(), options).get_public_index_path().await
+    };
+    let path = get_path(5, false).await.unwrap();
+    assert!(matches!(get_path(4, false).await, Err(Error::InvalidResponse { .. })));
+    assert!(matches!(get_path(6, true).await, Err(Error::InvalidResponse { .. })));
+    assert_eq!(get_path(5, false).await.unwrap(), path);
+}

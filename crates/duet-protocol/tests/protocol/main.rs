@@ -4,6 +4,7 @@ mod acks;
 mod decoders;
 mod deployments;
 mod fixture;
+mod index;
 mod key_expiry;
 mod releases;
 mod requests;

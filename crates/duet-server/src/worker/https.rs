@@ -15,7 +15,7 @@ use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, LAST_LISTING_PATH,
-    LISTS_PATH, OUTCOME_PATH, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
+    LISTS_PATH, OUTCOME_PATH, PAGES_PATH, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{
     ListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode,
@@ -30,6 +30,7 @@ use super::batching::create_overload_failure;
 use super::endpoints::{EndpointMonitor, MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
+use super::index::IndexService;
 use super::ingest::{Ingest, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
 use super::operator_updates::OperatorUpdateApi;
@@ -73,6 +74,7 @@ pub(crate) struct PhoneApi {
     tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
     fetcher: Arc<Fetcher>,
+    index: Arc<IndexService>,
     pacer: Arc<PhonePacer>,
     operator_updates: Arc<OperatorUpdateApi>,
 }
@@ -84,6 +86,7 @@ impl PhoneApi {
         tables: Arc<ServingTables>,
         ingest: Arc<Ingest>,
         fetcher: Arc<Fetcher>,
+        index: Arc<IndexService>,
         pacer: Arc<PhonePacer>,
     ) -> Self {
         Self {
@@ -98,6 +101,7 @@ impl PhoneApi {
             tables,
             ingest,
             fetcher,
+            index,
             pacer,
         }
     }
@@ -107,6 +111,7 @@ impl PhoneApi {
             .route(SERVICE_PATH, get(get_service))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(get_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(get_list))
+            .merge(self.index.create_http_router())
             .merge(self.operator_updates.create_router());
         if self.identity.party == Party::Leader {
             router = router
@@ -114,6 +119,7 @@ impl PhoneApi {
                 .route(EXPIRY_PATH, post(post_expiry_query))
                 .route(LAST_LISTING_PATH, post(post_listing_query))
                 .route(FETCH_PATH, post(|state, head, body| post_request(state, RequestKind::Fetch, head, body)))
+                .route(PAGES_PATH, post(|state, head, body| post_request(state, RequestKind::PageFetch, head, body)))
                 .route(UPLOAD_PATH, post(|state, head, body| post_request(state, RequestKind::Upload, head, body)));
         }
         let not_found = async || Failure::new(ErrorCode::NotFound, "this worker has no such path and method");
@@ -157,9 +163,8 @@ impl PhoneApi {
     fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
         let upload_delay = self.pacer.estimate_upload_delay();
         let has_capacity = match kind {
-            RequestKind::Fetch | RequestKind::PageFetch => {
-                upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension
-            }
+            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
+            RequestKind::PageFetch => self.index.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
             RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
@@ -198,8 +203,11 @@ impl PhoneApi {
     /// A worker that is cordoned sends the phone to another, also if it has already started on the request.
     async fn handle_request(&self, kind: RequestKind, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
         let (response, code) = match kind {
-            RequestKind::Fetch | RequestKind::PageFetch => {
-                (self.fetcher.handle_fetch(request, token).left_future(), ErrorCode::Unavailable)
+            RequestKind::Fetch => {
+                (self.fetcher.handle_fetch(request, token).left_future().left_future(), ErrorCode::Unavailable)
+            }
+            RequestKind::PageFetch => {
+                (self.index.handle_page_fetch(request, token).right_future().left_future(), ErrorCode::Unavailable)
             }
             RequestKind::Upload => (self.ingest.handle_upload(request, token).right_future(), ErrorCode::NoVerdict),
         };

@@ -14,6 +14,8 @@ const MEMORY_BYTES_PER_ROW: u64 = 500;
 /// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
 /// replicated one), their layouts, and the totals that the other operator has yet to read.
 const MEMORY_BYTES_PER_WIDE_ROW: u64 = 2000;
+/// Under the ranking rule: two indexes of 60 bytes a row, and the pages from which the builder loads the newer one.
+const INDEX_BYTES_PER_ROW: u64 = 160;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
 /// For each thread. About 1,400 uploads at 2,000,000 rows.
 const MAX_BODY_BYTES: u64 = 256 * MIB;
@@ -80,6 +82,7 @@ pub(super) fn compute_spare_bytes(resources: &Resources, parameters: &Parameters
     let Parameters { catalog_rows, learning, .. } = parameters;
     let has_wide_rows = learning.noise.is_some() || rule == Rule::AppSupplied;
     let row_bytes = if has_wide_rows { MEMORY_BYTES_PER_WIDE_ROW } else { MEMORY_BYTES_PER_ROW };
+    let row_bytes = row_bytes + if rule == Rule::Ranking { INDEX_BYTES_PER_ROW } else { 0 };
     let required_bytes = overhead_bytes + BASE_MEMORY_BYTES + row_bytes * u64::from(*catalog_rows);
     ensure!(
         memory_bytes >= required_bytes,

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `ingest` | Takes an upload to the ledger |
 //! | `fetch` | Keeps the published versions in memory, and answers fetches |
+//! | `index` | Builds or copies the index, and answers fetches of its pages |
 //! | `aggregation` | Turns the stored uploads of a round into the next version |
 //! | `storage` | Writes and reads blobs, here and on other workers |
 //! | `network` | Calls other workers |
@@ -23,6 +24,7 @@ mod events;
 mod fetch;
 mod health;
 mod https;
+mod index;
 mod ingest;
 mod key_lookups;
 mod keyring;
@@ -61,6 +63,7 @@ pub use self::events::EventQueue;
 use self::fetch::{Fetcher, ServingTables, TableLoader, VersionResolver};
 use self::health::SelfTest;
 use self::https::PhoneApi;
+use self::index::IndexService;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
@@ -293,6 +296,7 @@ impl Worker {
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), &aggregator));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
+        let index = Arc::new(IndexService::new(shared, tables.clone()));
         let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
         let pacer = Arc::new(PhonePacer::new(shared));
         let session = PrimarySession::new(
@@ -303,7 +307,15 @@ impl Worker {
             aggregator.clone(),
             pacer.clone(),
         );
-        let api = PhoneApi::new(shared, storage.clone(), tables.clone(), ingest.clone(), fetcher.clone(), pacer);
+        let api = PhoneApi::new(
+            shared,
+            storage.clone(),
+            tables.clone(),
+            ingest.clone(),
+            fetcher.clone(),
+            index.clone(),
+            pacer,
+        );
         let page_store = Arc::new(PageStore::new(shared, storage.store.clone()));
         let model_recorder = Arc::<ModelRecorder>::default();
         let forwarder = shared.uplink.forwarder.clone();
@@ -318,6 +330,7 @@ impl Worker {
                 .merge(aggregator.create_router())
                 .merge(ingest.create_router())
                 .merge(fetcher.create_router())
+                .merge(index.create_router())
                 .merge(resolver.create_router());
         let rpc_router = network::accept_proxied_calls(rpc_router).require_address(&shared.identity.info.address);
         let rpc_router = shared
@@ -349,6 +362,7 @@ impl Worker {
         loops.spawn(network.run_probes());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
+        loops.spawn(index.run());
         loops.spawn(aggregator.first_pass.clone().run_passes());
         loops.spawn(aggregator.widths.clone().run_loader());
         loops.spawn(loader.clone().run_loader());

@@ -41,7 +41,7 @@ pub fn run(Arguments {}: Arguments) -> Result<()> {
     favorites.sort_by(|left, right| right.value.total_cmp(&left.value));
     println!("\n{} rated these tracks highest:", plan.dataset.user_ids[SHOWN_USER]);
     print_tracks(&plan.dataset, &favorites[..FAVORITE_COUNT], "stars");
-    println!("\nTheir phone fetched the whole catalog privately, and recommends:");
+    println!("\nTheir phone searched the index privately. Its top {RECOMMENDATION_COUNT} from the whole catalog:");
     print_tracks(&plan.dataset, &recommendations, "stars predicted");
     println!("\nThe cluster has stopped. To train on your own ratings, run `duet train RATINGS --test FILE`.");
     Ok(())

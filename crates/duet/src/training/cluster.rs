@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use duet_client::{
-    Connection, ConnectionOptions, ErrorCode, MAX_CANDIDATE_COUNT, MemoryStorage, Phone, PhoneOptions, RetryPolicy,
-};
+use duet_client::{Connection, ConnectionOptions, ErrorCode, MemoryStorage, Phone, PhoneOptions, RetryPolicy};
 use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_model::{Rating, Row};
 use duet_protocol::{Parameters, Party, Request, Round, Secret, SigningKey, Version};
@@ -25,6 +23,8 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Longer than any round, so that none is sealed before it has all of the plan's uploads.
 const ROUND_DEADLINE: Duration = Duration::from_secs(24 * 3600);
+/// After this long, an older index will do.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A running cluster and its phones. Dropping it stops the nodes and deletes their data.
@@ -91,12 +91,14 @@ impl ClusterBackend {
         })
     }
 
-    /// Lets the phone of `user` fetch the catalog privately, and returns its best `count` unrated tracks.
+    /// Lets the phone of `user` refresh its cache from the index of the latest version, and returns its best `count` unrated tracks.
     pub async fn recommend_tracks(&self, user: usize, count: usize) -> Result<Vec<Rating>> {
-        let candidates: Vec<u32> = (0..self.plan.get_row_count()).take(MAX_CANDIDATE_COUNT).collect();
-        let mut phone = self.phones[user].lock().await;
-        phone.raise_min_version(self.version).await?;
-        Ok(phone.recommend(&self.plan.dataset.ratings[user], &candidates, count).await?)
+        let (mut phone, ratings) = (self.phones[user].lock().await, &self.plan.dataset.ratings[user]);
+        let deadline = Instant::now() + INDEX_TIMEOUT;
+        while phone.refresh_cache(ratings, None).await?.index_version < self.version && Instant::now() < deadline {
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(phone.get_home_screen().recommend_tracks(ratings, &[], count)?)
     }
 
     /// Returns the latest version without the changes that the guard has marked in it.

@@ -1,5 +1,7 @@
 //! The ranking rule in `duet train`, in `duet recommend`, and in a deployment that switches to it.
 
+mod home_screen;
+
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
@@ -7,10 +9,10 @@ use std::path::Path;
 use duet_client::{MemoryStorage, Rating};
 use duet_config::PARTIES;
 use duet_config::files::read_json;
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, Row, Rule, Settings};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, Predictor, RatingSessions, Row, Rule, Settings};
 use duet_protocol::{Party, Version};
 use duet_training::model_file::read_rows;
-use duet_training::{Dataset, GeneratorOptions, ServedModel};
+use duet_training::{Dataset, GeneratorOptions};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -170,8 +172,11 @@ async fn a_deployment_switches_from_the_rating_rule_and_keeps_its_directions_and
     let mut phone = Phones::open(path).remove_send_limit().open_phone(MemoryStorage::default());
     phone.raise_min_version(Version(4)).await.unwrap();
     let actual = phone.recommend(&ratings, &Vec::from_iter((0..2_000).rev()), 10).await.unwrap();
-    let model = ServedModel::new(&Settings { rule: Rule::Ranking, ..Settings::default() }, &new_rows);
-    let expected_rows = Vec::from_iter(model.recommend_tracks(&ratings, 10).iter().map(|track| track.row));
-    let expected_values = model.predict_ratings(&ratings, expected_rows.iter().copied().map(Some));
+    let settings = Settings { rule: Rule::Ranking, ..Settings::default() };
+    let predictor = Predictor::new(&settings, None, (0..).zip(new_rows.iter().map(duet_dpf::serve_row)).collect());
+    let library = RatingSessions::default().select_library(&ratings);
+    let expected = predictor.rank_tracks(&library, |row| ratings.iter().all(|rating| rating.row != row), 10);
+    let expected_rows = Vec::from_iter(expected.iter().map(|track| track.row));
+    let expected_values = predictor.predict_ratings(&library, expected_rows.iter().copied().map(Some));
     assert_eq!(actual.iter().map(|rating| (rating.row, rating.value)).unzip(), (expected_rows, expected_values));
 }

@@ -68,10 +68,12 @@ pub struct Operators {
     pub scheduled_restores: VecDeque<(usize, Vec<Row>)>,
     /// Whether all phones have one subject. Otherwise no listing query finds an upload.
     pub has_one_subject: bool,
-    /// Whether the leader signs each expiry and last listing in the helper's place.
+    /// Whether the leader signs each expiry, last listing and index in the helper's place.
     pub forges_statements: bool,
     /// The failure of every outcome query and expiry query.
     pub query_failure: Option<ErrorCode>,
+    /// The version of the index that both operators sign.
+    pub index_version: Version,
     change_count: u64,
     next_rows: Vec<Row>,
     secrets: [OperatorSecret; 2],
@@ -79,6 +81,23 @@ pub struct Operators {
 }
 
 impl Operators {
+    pub fn sign_index(&self) -> duet_protocol::SignedIndex {
+        let hash = duet_protocol::hash_bytes(&self.index_version.0.to_le_bytes());
+        let record = duet_protocol::IndexRecord {
+            version: self.index_version,
+            record_hash: hash,
+            change_count: 0,
+            public_hash: hash,
+            pages_hash: hash,
+        };
+        let sign = |party: Party| {
+            let secrets = self.secrets[party as usize].derive_worker_secrets(&self.deployment, party);
+            secrets.derive_receipt_key().sign(self.deployment.get_id(), &record)
+        };
+        let helper_signature = sign(if self.forges_statements { Party::Leader } else { Party::Helper });
+        duet_protocol::SignedIndex { leader_signature: sign(Party::Leader), helper_signature, record }
+    }
+
     pub fn new(authority_pem: &str, urls: Vec<String>, learning: Settings) -> Self {
         let secrets = PARTIES.map(|_| OperatorSecret::from_root(Secret::generate(&mut rand::rng())));
         let parameters = Parameters { learning, ..Parameters::new(CATALOG_ROWS, 1, 100) };
@@ -108,6 +127,7 @@ impl Operators {
             deployment,
             service,
             changed_parameters,
+            index_version: Version(0),
             faults,
             session_start_count: 0,
             version_request_count: 0,

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    EXPIRY_PATH, ErrorCode, FETCH_PATH, LAST_LISTING_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH,
+    EXPIRY_PATH, ErrorCode, FETCH_PATH, INDEX_PATH, LAST_LISTING_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH,
     ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
@@ -41,6 +41,7 @@ impl MockWorker {
             .route(SERVICE_PATH, get(answer_service))
             .route(FETCH_PATH, post(|state, headers, body| answer_post(state, RequestKind::Fetch, headers, body)))
             .route(UPLOAD_PATH, post(|state, headers, body| answer_post(state, RequestKind::Upload, headers, body)))
+            .route(INDEX_PATH, get(async |State(operators): SharedOperators| Json(operators.lock().sign_index())))
             .route(OUTCOME_PATH, post(|state, body| answer_query(state, body, Operators::answer_outcome_query)))
             .route(EXPIRY_PATH, post(|state, body| answer_query(state, body, Operators::answer_expiry_query)))
             .route(LAST_LISTING_PATH, post(|state, body| answer_query(state, body, Operators::answer_listing_query)))

@@ -18,7 +18,7 @@ use self::gate::PublicationGate;
 
 /// The name and the niceness of each [`Priority`]'s threads. A pass gets a third of a core beside an urgent publication.
 /// Other programs would starve a publication at any positive niceness, so only the gate makes it yield to phones.
-const POOLS: [(&str, i32); 4] = [("check", 0), ("publish", 0), ("evaluate", 3), ("fetch", 4)];
+const POOLS: [(&str, i32); 5] = [("check", 0), ("publish", 0), ("evaluate", 3), ("fetch", 4), ("index", 10)];
 
 /// Which pool runs a job.
 #[derive(Clone, Copy)]
@@ -31,6 +31,8 @@ pub(crate) enum Priority {
     Evaluation,
     /// Scans of the model for waiting phones.
     Fetch,
+    /// The build of an index, which nothing waits for. It gets a sixth of a core beside a pass.
+    Index,
 }
 
 pub(crate) struct Compute {
@@ -103,7 +105,7 @@ impl Compute {
                 gate.wait_until_open();
                 run_job();
             }),
-            Priority::Check => pool.spawn_fifo(run_job),
+            Priority::Check | Priority::Index => pool.spawn_fifo(run_job),
         }
         receiver.await.expect("a job that panics aborts the process")
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use duet_control::ModelLocations;
 use duet_control::aggregation::{RowWidths, VersionWidths};
-use duet_dpf::FetchEvaluator;
+use duet_dpf::{FetchEvaluator, ServingRow};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{SignedVersion, Version};
 use tokio::sync::{Notify, watch};
@@ -14,10 +14,13 @@ use tokio::time::timeout;
 use super::table::Table;
 use crate::Failure;
 use crate::worker::Shared;
+use crate::worker::compute::{Compute, Priority};
 use crate::worker::view::wait_for_value;
 
 /// A fetch waits this long for a version that is still being loaded.
 pub(super) const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Copying this many rows takes about 2 ms.
+const COPY_ROW_COUNT: u32 = 32_768;
 
 /// The serving tables of this worker, which the [`TableLoader`](super::TableLoader) fills.
 pub(crate) struct ServingTables {
@@ -108,6 +111,24 @@ impl ServingTables {
     pub(super) fn get_table(&self, version: Version) -> Result<Arc<Table>, Failure> {
         let table = self.loaded.borrow().iter().find(|table| table.get_version() == version).cloned();
         table.ok_or_else(|| create_version_failure(version))
+    }
+
+    /// Copies the rows of `version`, in parts, once it is loaded. The short jobs of the highest priority release its table
+    /// soon, which a later version may need.
+    pub(crate) async fn copy_version(
+        &self,
+        compute: &Compute,
+        version: Version,
+    ) -> Result<(Arc<ModelLocations>, Vec<Vec<ServingRow>>), Failure> {
+        self.wait_for_version(version).await?;
+        let (table, mut parts) = (self.get_table(version)?, Vec::new());
+        let row_count = table.memory.read().await.row_count();
+        for start in (0..row_count).step_by(COPY_ROW_COUNT as usize) {
+            let (memory, rows) =
+                (table.memory.clone().read_owned().await, start..row_count.min(start + COPY_ROW_COUNT));
+            parts.push(compute.run(Priority::Check, move || memory.read_rows(rows).collect()).await);
+        }
+        Ok((table.locations.clone(), parts))
     }
 
     /// Starts to answer from `table`, which is complete and newer than the others.

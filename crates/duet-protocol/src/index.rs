@@ -1,0 +1,124 @@
+//! The co-signed record of an index, and the fetch of its pages. `docs/index.md` specifies both.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::{FetchDecoder, SERVING_ROW_BYTES, ServingRow};
+use duet_model::{Page, PublicIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::check_length;
+use crate::{
+    Deployment, Digest, Domain, Error, MaskSecret, MaskedAnswer, Party, RequestKind, Signable, Signature, Version,
+    hash_bytes, hash_value,
+};
+
+/// A page is split into this many serving rows, each in a table of its own. One key fetches the same pages from all of them.
+pub const PLANE_COUNT: usize = size_of::<Page>() / SERVING_ROW_BYTES;
+/// The pages that one hash covers, and that workers copy at once: 2.3 MB.
+pub const CHUNK_PAGE_COUNT: usize = 4096;
+
+/// A [`Page`] as its row in each plane.
+pub type PageRows = [ServingRow; PLANE_COUNT];
+
+/// Defines the index of one version.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct IndexRecord {
+    /// The version of the model from which the index is derived, which is also the index's version.
+    pub version: Version,
+    /// The hash of that version's record.
+    pub record_hash: Digest,
+    /// That record's count of restores and parameter changes. Rows with another count may not match the index.
+    pub change_count: u64,
+    /// The BLAKE3 hash of the Borsh encoding of the [`PublicIndex`].
+    pub public_hash: Digest,
+    /// See [`IndexRecord::compute_pages_hash`].
+    pub pages_hash: Digest,
+}
+
+/// The record of an index that both operators have built.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedIndex {
+    /// The signed record.
+    pub record: IndexRecord,
+    /// The signature of the leader's receipt key.
+    pub leader_signature: Signature,
+    /// The signature of the helper's receipt key.
+    pub helper_signature: Signature,
+}
+
+impl Signable for IndexRecord {
+    const DOMAIN: Domain = Domain::IndexSignature;
+    const NAME: &'static str = "index record";
+}
+
+impl SignedIndex {
+    /// Returns the record if both operators signed it.
+    pub fn verify(&self, deployment: &Deployment) -> Result<&IndexRecord, Error> {
+        for (party, signature) in [(Party::Leader, &self.leader_signature), (Party::Helper, &self.helper_signature)] {
+            deployment.get_profile(party).keys.receipt.verify(deployment.get_id(), &self.record, signature)?;
+        }
+        Ok(&self.record)
+    }
+}
+
+impl IndexRecord {
+    /// Returns the BLAKE3 hash of each [`CHUNK_PAGE_COUNT`] of `pages`.
+    pub fn compute_chunk_hashes(pages: &[Page]) -> Vec<Digest> {
+        pages.chunks(CHUNK_PAGE_COUNT).map(|chunk| hash_bytes(bytemuck::cast_slice(chunk))).collect()
+    }
+
+    /// Hashes the result of [`Self::compute_chunk_hashes`].
+    pub fn compute_pages_hash(chunk_hashes: &[Digest]) -> Digest {
+        hash_value(Domain::IndexPages, &chunk_hashes)
+    }
+
+    /// Returns what takes the place of a version's record hash in the Merkle trees of `plane`.
+    pub fn compute_plane_hash(&self, plane: usize) -> Digest {
+        hash_value(Domain::IndexPlane, &(self, plane as u8))
+    }
+
+    /// Returns the path of the public part, at a worker or at a CDN in front of it.
+    pub fn get_public_path(&self) -> String {
+        format!("{}/{}", crate::http::INDEX_PATH, self.public_hash)
+    }
+
+    /// Decodes `bytes` if they are the public part of this index.
+    pub fn open_public_part(&self, bytes: &[u8]) -> Result<PublicIndex, Error> {
+        if hash_bytes(bytes) != self.public_hash {
+            return Err(Error::IndexMismatch(self.version));
+        }
+        Ok(PublicIndex::try_from_slice(bytes)?)
+    }
+
+    /// Returns the length of the encoded response to a page fetch: the version byte, the nonce, and the answer with its length.
+    pub fn get_response_length(deployment: &Deployment) -> usize {
+        1 + 16 + 4 + Self::get_answer_length(deployment)
+    }
+
+    /// Returns the length of the answers from all planes, one after the other.
+    fn get_answer_length(deployment: &Deployment) -> usize {
+        PLANE_COUNT * deployment.get_key_catalog(RequestKind::PageFetch).fetch_answer_bytes()
+    }
+
+    /// Verifies the combined answer to a page fetch, and returns the requested pages that had a slot in the key.
+    ///
+    /// It verifies every plane before it reports a failure.
+    pub fn open_pages(
+        &self,
+        deployment: &Deployment,
+        secret: &MaskSecret,
+        decoder: &FetchDecoder,
+        answer: &MaskedAnswer,
+    ) -> Result<Vec<Page>, Error> {
+        check_length("the answer to a page fetch", Self::get_answer_length(deployment), answer.bytes.len())?;
+        let bytes = secret.unmask_page_answer(self, answer);
+        let planes = bytes.chunks(bytes.len() / PLANE_COUNT).enumerate();
+        let results =
+            Vec::from_iter(planes.map(|(plane, bytes)| decoder.decode(&self.compute_plane_hash(plane).0, bytes)));
+        let planes: Vec<_> = results.into_iter().collect::<Result<_, _>>().map_err(Error::Answer)?;
+        let join_rows = |index: usize| {
+            let rows: Vec<ServingRow> = planes.iter().map(|rows| rows[index]).collect::<Option<_>>()?;
+            Some(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&rows)))
+        };
+        Ok((0..planes[0].len()).filter_map(join_rows).collect())
+    }
+}

@@ -1,0 +1,276 @@
+//! Builds an index on one worker of each operator, and has both sign its record if their results are equal.
+//!
+//! The leader's first serving worker decides. Two workers that both take themselves for the first only waste a build, because
+//! an index is a function of its version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use duet_control::{ModelLocations, TIMING, WorkerId};
+use duet_dpf::ServingRow;
+use duet_model::{GramSums, Index, Page, Settings};
+use duet_protocol::http::ErrorCode;
+use duet_protocol::{
+    CHUNK_PAGE_COUNT, Digest, IndexRecord, Party, Payload, Signature, Signed, SignedIndex, Version, hash_bytes,
+};
+use duet_transport::{Router, Side};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::schedule::IndexState;
+use super::store::IndexStore;
+use crate::Failure;
+use crate::api::{SignIndex, StartIndexBuild};
+use crate::worker::compute::{Compute, Priority};
+use crate::worker::fetch::ServingTables;
+use crate::worker::keyring::Keyring;
+use crate::worker::network::Network;
+use crate::worker::view::{View, wait_for_value};
+use crate::worker::{Identity, Shared, route};
+
+/// The pause after a build is this multiple of its duration, so that builds take under 5% of one core.
+const PAUSE_FACTOR: u32 = 20;
+/// An index outlasts its successor's build, so a refresh has at least this long.
+const MIN_PAUSE: Duration = Duration::from_secs(5);
+/// The pause after an attempt that has built nothing.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The helper holds a request for its signature this long.
+const SIGNATURE_WAIT: Duration = Duration::from_secs(1);
+/// The helper's build may end this long after the leader's, plus [`PAUSE_FACTOR`] times the duration of that.
+const MIN_HELPER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct IndexBuilder {
+    identity: Arc<Identity>,
+    compute: Arc<Compute>,
+    keyring: Arc<Keyring>,
+    view: Arc<View>,
+    network: Arc<Network>,
+    tables: Arc<ServingTables>,
+    store: Arc<IndexStore>,
+    /// Leader: the earliest time of the next attempt to replace a missing index, and an outdated one.
+    start_times: Mutex<[Instant; 2]>,
+    helper_build: watch::Sender<HelperBuild>,
+}
+
+#[derive(Clone, Default)]
+enum HelperBuild {
+    #[default]
+    None,
+    Running(Version),
+    Finished(Arc<Build>),
+}
+
+/// A published version, and its rows in parts.
+type VersionCopy = (Arc<ModelLocations>, Vec<Vec<ServingRow>>);
+
+/// An index that is not co-signed yet.
+struct Build {
+    record: IndexRecord,
+    public_part: Payload,
+    chunk_hashes: Vec<Digest>,
+    pages: Vec<Page>,
+}
+
+impl IndexBuilder {
+    pub(super) fn new(shared: &Shared, tables: Arc<ServingTables>, store: Arc<IndexStore>) -> Self {
+        Self {
+            identity: shared.identity.clone(),
+            compute: shared.compute.clone(),
+            keyring: shared.keyring.clone(),
+            view: shared.view.clone(),
+            network: shared.network.clone(),
+            tables,
+            store,
+            start_times: Mutex::new([Instant::now(); 2]),
+            helper_build: watch::Sender::default(),
+        }
+    }
+
+    pub(super) fn create_router(self: &Arc<Self>) -> Router {
+        match self.identity.party {
+            Party::Leader => Router::new(),
+            Party::Helper => route(self, Self::handle_start_build).merge(route(self, Self::handle_sign_index)),
+        }
+    }
+
+    /// Leader: builds, co-signs and loads the index of the newest loaded version, if `state` calls for one and this worker is
+    /// the first.
+    pub(super) async fn build_if_due(&self, state: IndexState) {
+        let start_time = match state {
+            IndexState::Missing => self.start_times.lock()[0],
+            IndexState::Outdated => self.start_times.lock()[1],
+            IndexState::Current | IndexState::Unused => return,
+        };
+        // The version that makes the index due may still be loading.
+        let version = self
+            .tables
+            .get_loaded_version()
+            .filter(|version| Some(*version) > self.store.get_newest_record().map(|record| record.version));
+        let Some(version) = version.filter(|_| Instant::now() >= start_time && self.is_first_worker()) else { return };
+        let start_time = Instant::now();
+        let result = self.publish_index(version).await;
+        let (now, pause) = (Instant::now(), MIN_PAUSE.max(PAUSE_FACTOR * start_time.elapsed()));
+        *self.start_times.lock() = match result {
+            Ok(()) => [now, now + pause],
+            Err(error) => {
+                tracing::warn!(%version, error = format!("{error:#}"), "cannot publish an index");
+                [now + RETRY_DELAY.max(start_time.elapsed()); 2]
+            }
+        };
+    }
+
+    /// Helper: frees a finished build that the leader has not signed, if it is not newer than `version`.
+    pub(super) fn discard_build(&self, version: Version) {
+        self.helper_build.send_if_modified(|state| {
+            let is_obsolete = matches!(state, HelperBuild::Finished(build) if build.record.version <= version);
+            is_obsolete.then(|| std::mem::take(state)).is_some()
+        });
+    }
+
+    fn is_first_worker(&self) -> bool {
+        let directory = self.view.get_directory(Side::Own);
+        let servers = directory.members.iter().filter(|member| member.is_active() && member.role.serves_fetches());
+        servers.map(|member| member.id).min() == Some(self.identity.id)
+    }
+
+    async fn publish_index(&self, version: Version) -> Result<()> {
+        let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
+        let helper = helpers.first().context("the helper has no serving worker")?.get_id();
+        let start_helper = async {
+            Ok(self
+                .network
+                .call_worker(Side::Peer, helper, StartIndexBuild { version }, TIMING.attempt_timeout)
+                .await??)
+        };
+        let (copy, ()) = tokio::try_join!(biased; self.copy_version(version), start_helper)?;
+        let start_time = Instant::now();
+        let build = self.build_index(copy).await;
+        let key = self.keyring.get_secrets()?.derive_receipt_key();
+        let signed = Signed::new(&key, self.identity.deployment.get_id(), build.record.clone());
+        let helper_timeout = MIN_HELPER_TIMEOUT + PAUSE_FACTOR * start_time.elapsed();
+        let helper_signature = timeout(helper_timeout, self.request_signature(helper, &signed)).await;
+        let helper_signature = helper_signature.with_context(|| format!("the helper is {helper_timeout:?} late"))??;
+        self.load_build(&build, signed.signature, helper_signature).await
+    }
+
+    async fn request_signature(&self, helper: WorkerId, record: &Signed<IndexRecord>) -> Result<Signature> {
+        loop {
+            let request = SignIndex { record: record.clone() };
+            if let Some(signature) =
+                self.network.call_worker(Side::Peer, helper, request, TIMING.attempt_timeout).await?
+            {
+                return Ok(signature);
+            }
+        }
+    }
+
+    async fn handle_start_build(
+        self: Arc<Self>,
+        StartIndexBuild { version }: StartIndexBuild,
+    ) -> Result<Result<(), Failure>> {
+        let previous = self.helper_build.borrow().clone();
+        let claim = |state: &mut HelperBuild| {
+            let is_idle = !matches!(state, HelperBuild::Running(_));
+            is_idle.then(|| *state = HelperBuild::Running(version)).is_some()
+        };
+        if previous.get_version() == Some(version) {
+            return Ok(Ok(()));
+        }
+        if !self.helper_build.send_if_modified(claim) {
+            return Ok(Err(Failure::new(ErrorCode::Overloaded, "the worker is building another index")));
+        }
+        // The task outlives a cancelled call, so the state never stays `Running`.
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            let copy = self.copy_version(version).await;
+            let _ = sender.send(
+                copy.as_ref().map(drop).map_err(|error| Failure::new(ErrorCode::UnknownVersion, format!("{error:#}"))),
+            );
+            self.helper_build.send_replace(match copy {
+                Ok(copy) => HelperBuild::Finished(Arc::new(self.build_index(copy).await)),
+                Err(_) => HelperBuild::None,
+            });
+        });
+        Ok(receiver.await?)
+    }
+
+    async fn handle_sign_index(self: Arc<Self>, SignIndex { record: signed }: SignIndex) -> Result<Option<Signature>> {
+        let deployment = &self.identity.deployment;
+        let record = signed.verify(&deployment.get_profile(Party::Leader).keys.receipt, deployment.get_id())?;
+        let get_result = |state: &HelperBuild| (!matches!(state, HelperBuild::Running(_))).then(|| state.clone());
+        let Ok(state) = timeout(SIGNATURE_WAIT, wait_for_value(&self.helper_build, get_result)).await else {
+            return Ok(None);
+        };
+        let HelperBuild::Finished(build) = state else {
+            anyhow::bail!("this worker has not built index {}", record.version);
+        };
+        self.discard_build(record.version);
+        ensure!(
+            build.record == *record,
+            "the operators' indexes differ: the leader has {record:?}, the helper {:?}",
+            build.record
+        );
+        let signature = self.keyring.get_secrets()?.derive_receipt_key().sign(deployment.get_id(), record);
+        tokio::spawn(async move {
+            if let Err(error) = self.load_build(&build, signed.signature, signature).await {
+                tracing::warn!(error = format!("{error:#}"), "cannot load an index");
+            }
+        });
+        Ok(Some(signature))
+    }
+
+    /// A build can outlast many rounds, and a serving table that it held would keep later ones from loading.
+    async fn copy_version(&self, version: Version) -> Result<VersionCopy> {
+        self.store.release_replaced_index();
+        Ok(self.tables.copy_version(&self.compute, version).await?)
+    }
+
+    async fn build_index(&self, copy: VersionCopy) -> Build {
+        let (settings, start_time) = (self.identity.deployment.get_parameters().learning.clone(), Instant::now());
+        let build = self.compute.run(Priority::Index, move || Build::new(&settings, copy)).await;
+        tracing::info!(version = %build.record.version, elapsed_ms = start_time.elapsed().as_millis() as u64, "built an index");
+        build
+    }
+
+    async fn load_build(&self, build: &Build, leader_signature: Signature, helper_signature: Signature) -> Result<()> {
+        let signed = SignedIndex { record: build.record.clone(), leader_signature, helper_signature };
+        let read_chunk = |chunk_index: usize| {
+            let chunk = build.pages.chunks(CHUNK_PAGE_COUNT).nth(chunk_index).unwrap_or_default();
+            std::future::ready(Ok(bytemuck::cast_slice(chunk).to_vec().into()))
+        };
+        self.store.load_index(signed, (build.public_part.clone(), build.chunk_hashes.clone()), read_chunk).await
+    }
+}
+
+impl HelperBuild {
+    fn get_version(&self) -> Option<Version> {
+        match self {
+            Self::None => None,
+            Self::Running(version) => Some(*version),
+            Self::Finished(build) => Some(build.record.version),
+        }
+    }
+}
+
+impl Build {
+    /// It frees each of the `parts` once it has encoded its rows.
+    fn new(settings: &Settings, (locations, parts): VersionCopy) -> Self {
+        let compute_gram =
+            || GramSums::from_rows(settings, parts.iter().flatten().map(ServingRow::decode)).compute_gram().into();
+        let gram = locations.manifest.gram.clone().unwrap_or_else(compute_gram);
+        let Index { public, pages } =
+            Index::build(settings, &gram, parts.into_iter().flatten().map(|row| row.decode()));
+        let public_part = Payload::from(borsh::to_vec(&public).expect("the masses of an index are numbers"));
+        let (source, chunk_hashes) = (&locations.version.record, IndexRecord::compute_chunk_hashes(&pages));
+        let record = IndexRecord {
+            version: source.version,
+            record_hash: source.compute_hash(),
+            change_count: source.changes.change_count,
+            public_hash: hash_bytes(&public_part),
+            pages_hash: IndexRecord::compute_pages_hash(&chunk_hashes),
+        };
+        Self { record, public_part, chunk_hashes, pages }
+    }
+}

@@ -1,0 +1,104 @@
+//! The routes from which anyone can read the record and the public part of an index.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::header;
+use axum::http::request::Parts;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use duet_protocol::http::{ErrorCode, INDEX_PATH};
+use duet_protocol::{Digest, SignedIndex, hash_bytes};
+use duet_transport::Side;
+
+use super::replication::IndexReplicator;
+use super::schedule::{IndexState, classify_index};
+use super::store::IndexStore;
+use crate::Failure;
+use crate::worker::admission::AdmissionControl;
+use crate::worker::fetch::ServingTables;
+use crate::worker::view::View;
+use crate::worker::{Identity, Shared};
+
+/// The path of a public part holds its hash, so its bytes never change.
+const IMMUTABLE: &str = "public, max-age=31536000, immutable";
+
+pub(super) struct IndexApi {
+    admission: Arc<AdmissionControl>,
+    identity: Arc<Identity>,
+    view: Arc<View>,
+    tables: Arc<ServingTables>,
+    store: Arc<IndexStore>,
+    replicator: Arc<IndexReplicator>,
+}
+
+impl IndexApi {
+    pub(super) fn new(
+        shared: &Shared,
+        tables: Arc<ServingTables>,
+        store: Arc<IndexStore>,
+        replicator: Arc<IndexReplicator>,
+    ) -> Self {
+        Self {
+            admission: shared.admission.clone(),
+            identity: shared.identity.clone(),
+            view: shared.view.clone(),
+            tables,
+            store,
+            replicator,
+        }
+    }
+
+    pub(super) fn create_router<S: Clone + Send + Sync + 'static>(self: &Arc<Self>) -> Router<S> {
+        Router::new()
+            .route(INDEX_PATH, get(get_record))
+            .route(&format!("{INDEX_PATH}/{{hash}}"), get(get_public_part))
+            .with_state(self.clone())
+    }
+}
+
+/// A worker without a usable index asks its neighbors, because a load balancer does not know the roles.
+async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoResponse, Failure> {
+    let create_pending_failure =
+        || Failure::new(ErrorCode::UnknownVersion, "the operators are still building the index");
+    let latest = api.tables.get_announced_version().ok_or_else(create_pending_failure)?.record;
+    let classify = |signed: &Option<SignedIndex>| {
+        classify_index(api.identity.deployment.get_parameters(), &latest, signed.as_ref().map(|signed| &signed.record))
+    };
+    let mut newest = api.store.get_newest();
+    if classify(&newest) == IndexState::Missing {
+        let _permit = api.admission.admit_public_read().await?;
+        newest = api.replicator.find_newest_index(Side::Own).await.map(|(_, signed)| signed);
+    }
+    match classify(&newest) {
+        IndexState::Unused => {
+            // A worker that is cut off may have missed a change of the rule.
+            api.view.get_synchronized_status()?;
+            let detail = "only a deployment with rule=ranking has an index: call recommend with candidates, or have both \
+                operators run `duet parameters --rule ranking`";
+            Err(Failure::new(ErrorCode::NoIndex, detail))
+        }
+        IndexState::Missing => Err(create_pending_failure()),
+        IndexState::Outdated | IndexState::Current => Ok(([(header::CACHE_CONTROL, "no-store")], Json(newest))),
+    }
+}
+
+async fn get_public_part(
+    State(api): State<Arc<IndexApi>>,
+    Path(hash): Path<String>,
+    head: Parts,
+) -> Result<impl IntoResponse, Failure> {
+    let not_found = || Failure::new(ErrorCode::NotFound, "no current index has a public part with this hash");
+    let hash: Digest = hash.parse().map_err(|_| not_found())?;
+    let bytes = match api.store.find_index(|record| record.public_hash == hash) {
+        // The responses share these bytes, so they need no budget.
+        Some(index) => index.public_part.0.clone(),
+        None => {
+            let _permit = api.admission.admit_public_read().await?;
+            let bytes = api.replicator.read_public_part(hash).await.filter(|bytes| hash_bytes(bytes) == hash);
+            api.admission.admit_response(head.extensions.get(), bytes.ok_or_else(not_found)?.0)?
+        }
+    };
+    Ok(([(header::CACHE_CONTROL, IMMUTABLE)], bytes))
+}

@@ -1,0 +1,115 @@
+//! The index of a running cluster, and the phone's cache of it.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+
+use duet_client::{Attempt, Error, ErrorCode, FileStorage, Interceptor, MemoryStorage, Phone, Rating};
+use duet_config::PARTIES;
+use duet_local::{LocalCluster, NodeRole};
+use duet_model::Rule;
+use duet_protocol::{Party, RequestKind, Version};
+use duet_training::ServedModel;
+use tempfile::TempDir;
+
+use crate::support::phones::Phones;
+use crate::support::{run_duet, start_cluster_with, wait_until};
+
+/// Records the kind and the sizes of each answered request.
+#[derive(Default)]
+struct TrafficLog(Mutex<Vec<(RequestKind, usize, u64)>>);
+
+impl Interceptor for TrafficLog {
+    fn observe_attempt(&self, attempt: &Attempt<'_>) {
+        if attempt.result.is_ok() {
+            let request = attempt.request;
+            self.0.lock().unwrap().push((request.get_header().kind, request.as_bytes().len(), attempt.received_bytes));
+        }
+    }
+}
+
+async fn start_cluster(rule: Rule) -> (TempDir, LocalCluster) {
+    start_cluster_with(|options| options.parameters.learning.rule = rule).await
+}
+
+fn create_ratings(count: u32) -> Vec<Rating> {
+    (0..count).map(|index| Rating { row: 3 * index, value: 1.0 + (index % 5) as f32 }).collect()
+}
+
+fn list_rows(tracks: &[Rating]) -> Vec<u32> {
+    tracks.iter().map(|track| track.row).collect()
+}
+
+async fn refresh_from_version(phone: &mut Phone, ratings: &[Rating], version: Version) {
+    let is_indexed = async || phone.refresh_cache(ratings, None).await.unwrap().index_version == version;
+    wait_until("the version has an index", is_indexed).await;
+}
+
+#[tokio::test]
+async fn a_home_screen_equals_duet_recommend_hides_the_ratings_and_works_offline() {
+    let (directory, cluster) = start_cluster(Rule::Ranking).await;
+    let (mut phones, log) = (Phones::open(directory.path()).remove_send_limit(), Arc::new(TrafficLog::default()));
+    // These rows have raters, so the index has pages.
+    let mut trainer = phones.open_phone(MemoryStorage::default());
+    trainer.run_session(&Vec::from_iter((0..290).map(|index| Rating { row: 6 * index, value: 4.0 }))).await.unwrap();
+    refresh_from_version(&mut trainer, &[], Version(1)).await;
+    let rows = cluster.get_admin(Party::Leader).unwrap().download_model(Version(1)).await.unwrap();
+    let model = ServedModel::new(&cluster.get_deployment().get_parameters().learning, &rows);
+
+    phones.connection = phones.connection.with_interceptor(log.clone());
+    let state_directory = directory.path().join("phone");
+    let open_phone = || phones.open_phone(FileStorage::open(&state_directory).unwrap());
+    let mut phone = open_phone();
+    assert!(matches!(phone.get_home_screen().recommend_tracks(&[], &[], 10), Err(Error::MissingCache)));
+    let mut traffic = Vec::new();
+    for ratings in [0, 400, 3].map(create_ratings) {
+        refresh_from_version(&mut phone, &ratings, Version(1)).await;
+        let entries = std::mem::take(&mut *log.0.lock().unwrap());
+        traffic.push(entries[entries.len() - 2..].to_vec());
+        let expected = Vec::from_iter(model.recommend_tracks(&ratings, 2000).iter().map(|track| track.row));
+        assert_eq!(list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 2000).unwrap()), expected);
+    }
+    assert_eq!(Vec::from_iter(traffic[0].iter().map(|entry| entry.0)), [RequestKind::Fetch, RequestKind::PageFetch]);
+    assert!(traffic.iter().all(|entries| *entries == traffic[0]), "the traffic depends on the ratings: {traffic:?}");
+    assert_eq!(phone.get_public_index_path().await.unwrap(), None);
+
+    let mut ratings = create_ratings(3);
+    let expected = list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 10).unwrap());
+    cluster.stop_all().unwrap();
+    drop(phone);
+    let home_screen = open_phone().get_home_screen().clone();
+    let recommend =
+        |ratings: &[Rating], excluded: &[u32]| list_rows(&home_screen.recommend_tracks(ratings, excluded, 10).unwrap());
+    assert_eq!(recommend(&ratings, &[]), expected);
+    assert!(recommend(&ratings, &expected).iter().all(|row| !expected.contains(row)));
+    let without_rating = recommend(&ratings, &expected[9..]);
+    ratings.push(Rating { row: expected[9], value: 5.0 });
+    assert_ne!(recommend(&ratings, &[]), without_rating);
+    assert_eq!(home_screen.find_similar_tracks(expected[0], &[], 5).unwrap().len(), 5);
+    assert!(matches!(home_screen.recommend_tracks(&ratings, &[2000], 10), Err(Error::Key(_))));
+
+    fs::write(state_directory.join("cache"), "damaged").unwrap();
+    assert_eq!(open_phone().get_home_screen().get_cache_info(), None);
+}
+
+#[tokio::test]
+async fn an_index_follows_a_change_to_the_ranking_rule_and_outlasts_the_loss_of_all_workers_memory() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+    let ratings = create_ratings(3);
+    let error = phone.refresh_cache(&ratings, None).await.unwrap_err();
+    assert!(error.get_code() == Some(ErrorCode::NoIndex) && error.to_string().contains("rule=ranking"), "{error}");
+
+    for party in PARTIES {
+        let config_path = cluster.get_config_path(party);
+        run_duet(directory.path(), &format!("parameters --rule ranking --config {}", config_path.display())).await;
+    }
+    wait_until("there is an index", async || phone.refresh_cache(&ratings, None).await.is_ok()).await;
+    let expected = list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 10).unwrap());
+
+    let workers =
+        Vec::from_iter(cluster.list_nodes().iter().map(|node| node.id).filter(|id| id.role == NodeRole::Worker));
+    workers.iter().for_each(|&id| cluster.kill(id).unwrap());
+    workers.iter().for_each(|&id| cluster.start(id).unwrap());
+    assert_eq!(phone.refresh_cache(&ratings, None).await.unwrap().index_version, Version(1));
+    assert_eq!(list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 10).unwrap()), expected);
+}
