@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, Rating, Row, Rule, SAFE_RANKING_ROUND_SIZE, Settings};
+use duet_model::{
+    ACTIVITY_LANE, COUNT_LANE, DIMENSION, NoiseSettings, Rating, Row, Rule, SAFE_RANKING_ROUND_SIZE, Settings,
+};
 use duet_training::leakage::{MAX_LINKING_RATE, MAX_NAMING_ADVANTAGE, MAX_RARE_TRACK_EXCESS, evaluate_leakage};
 use duet_training::model_file::{export_embeddings, import_embeddings};
 use duet_training::{Dataset, PlaintextBackend, Plan, PlanOptions, Schedule, TestRating, measure_ranking};
@@ -43,7 +45,7 @@ fn create_default_plan(rule: Rule, dataset: Dataset, epoch_count: u32) -> Plan {
 }
 
 fn train_rounds(plan: &Plan, round_count: usize) -> Vec<Row> {
-    let mut backend = PlaintextBackend::new(plan);
+    let mut backend = PlaintextBackend::new(plan).with_public_noise_seed(1);
     assert!(backend.run_rounds(0..round_count as u64).is_empty(), "the guard has reversed honest rows");
     backend.get_latest_rows().to_vec()
 }
@@ -98,6 +100,26 @@ fn the_ranking_rule_keeps_the_quality_of_imported_embeddings() {
     import_genres(&mut plan, tempfile::tempdir().unwrap().path());
     let [initial, early, last] = [0, 10, 200].map(|count| measure_ndcg(&plan, &train_rounds(&plan, count)));
     assert!(initial > 0.45 && early.min(last) > 0.95 * initial, "{initial} became {early}, and then {last}");
+}
+
+#[test]
+fn the_ranking_rule_learns_and_keeps_imported_directions_under_operator_noise() {
+    let create_plan = |noise_multiplier| {
+        let (dataset, noise) = (generate_likes(12_000), Some(NoiseSettings { noise_multiplier, max_session_count: 1 }));
+        let options = PlanOptions { noise, ..PlanOptions::from_rule(Rule::Ranking, true, &dataset) };
+        Plan::new(dataset, options).unwrap()
+    };
+    let plan = create_plan(0.3);
+    let quality = measure_ranking(&plan.dataset, &plan.settings, &train_rounds(&plan, 10)).unwrap();
+    assert!(quality.ndcg_at_10 > 0.4 && quality.popularity_ndcg_at_10 < 0.05, "{quality:?}");
+
+    let mut plan = create_plan(2.0);
+    import_genres(&mut plan, tempfile::tempdir().unwrap().path());
+    for (row, lanes) in train_rounds(&plan, 10).iter().enumerate() {
+        let norm = lanes[..DIMENSION].iter().map(|&lane| f64::from(lane).powi(2)).sum::<f64>().sqrt();
+        let cosine = f64::from(lanes[row % GENRE_COUNT as usize]) / norm;
+        assert!(cosine > 0.85, "row {row} has a cosine of {cosine} with its imported direction");
+    }
 }
 
 /// The rows gain counts and keep their embeddings. Some genres have 16 times as many listeners as others.
