@@ -114,8 +114,8 @@ impl PrimaryState {
     }
 
     async fn create_loss_report(&self) -> Result<LossReport> {
-        self.wait_for_registrations().await;
-        if let Some(block) = self.find_missing_block() {
+        self.scheduler.wait_for_registrations().await;
+        if let Some(block) = self.acks.find_missing_block() {
             let recorded = self.collect_later_models().await.pop_last().map(|(_, model)| model);
             let model = recorded.or_else(|| {
                 self.coordinator.read_chain(|chain| {

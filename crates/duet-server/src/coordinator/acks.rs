@@ -3,25 +3,24 @@
 //! If both operators' ledgers are old, they agree with each other and would sign new blocks in place of acked ones. Only
 //! the workers know better, from their [`LedgerRecord`](duet_control::LedgerRecord).
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use duet_control::{Scheduler, TIMING};
+use anyhow::{Result, bail};
+use duet_control::Scheduler;
 use duet_ledger::{AckedBlock, AckedBlocks, Chain, Checkpoint, Ledger};
 use duet_protocol::{Party, Version};
-use tokio::time::sleep;
+use tokio::time::Instant;
 
-use super::cosigning::CHECKPOINT_TIMEOUT;
-use super::term::{PrimaryState, wait_for_signal};
-use crate::api::{GetCheckpoint, GetHeight};
+use super::Coordinator;
+use super::signaled::Signaled;
 
 /// Every worker writes each new block that the primary sends, so between publications it changes at most this often.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const CATCH_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What one term knows of the blocks that phones have acks of.
 #[derive(Default)]
-pub(super) struct AckRecords {
+struct AckRecords {
     /// The blocks that workers or the other primary have reported, or that the ledger held before an adoption.
     known_blocks: AckedBlocks,
     /// When `copy_count` workers were first registered.
@@ -46,13 +45,13 @@ pub(super) struct MissingAcks {
 
 impl MissingAcks {
     /// Returns whether the helper's ledger of `peer_height` may have the block. This ledger can end with its replacement.
-    fn may_be_in_ledger(self, peer_height: u64) -> bool {
+    pub(super) fn may_be_in_ledger(self, peer_height: u64) -> bool {
         peer_height >= self.acked_height && (peer_height > self.height || self.acked_height == self.height)
     }
 }
 
 impl AckRecords {
-    pub(super) fn new(ledger: &Ledger) -> Self {
+    fn new(ledger: &Ledger) -> Self {
         let latest_block = ledger.get_confirmed_block();
         Self { known_blocks: latest_block.into_iter().collect(), latest_block, ..Self::default() }
     }
@@ -74,37 +73,48 @@ impl AckRecords {
     }
 }
 
-impl PrimaryState {
+/// Compares the ledger with the acked blocks that other nodes report in one term.
+pub(super) struct AckTracker {
+    coordinator: Arc<Coordinator>,
+    start_time: Instant,
+    records: Signaled<AckRecords>,
+}
+
+impl AckTracker {
+    pub(super) fn new(coordinator: Arc<Coordinator>, start_time: Instant) -> Self {
+        Self { records: Signaled::new(coordinator.read_ledger(AckRecords::new)), coordinator, start_time }
+    }
+
     /// Takes the `blocks` that a worker has registered with.
     pub(super) fn handle_worker_blocks(&self, blocks: &AckedBlocks) {
-        self.ack_records.lock().known_blocks.extend(blocks.iter());
-        self.record_signal.notify_one();
+        self.records.lock().known_blocks.extend(blocks.iter());
+        self.records.wake_loop();
     }
 
     /// Starts the period of [`Self::has_worker_records`] if `scheduler` has `copy_count` workers.
     pub(super) fn record_registration(&self, scheduler: &Scheduler) {
         if scheduler.count_workers() >= self.coordinator.policy.copy_count {
-            self.ack_records.lock().registration_time.get_or_insert(self.get_time());
+            self.records.lock().registration_time.get_or_insert(self.start_time.elapsed());
         }
     }
 
     /// Takes the `block` that the other operator has reported.
     pub(super) fn handle_peer_block(&self, block: Option<AckedBlock>) {
-        let mut records = self.ack_records.lock();
+        let mut records = self.records.lock();
         // The helper's own last block can still be voided, so it passes on only those that the leader has committed.
         if self.coordinator.party == Party::Helper {
             records.latest_block = records.latest_block.max(block);
         }
         records.known_blocks.extend(block);
-        self.record_signal.notify_one();
+        self.records.wake_loop();
     }
 
     /// Returns the block for the workers of both operators to record, so that it outlasts those that have sent the ack.
     pub(super) fn sample_acked_block(&self) -> Option<AckedBlock> {
-        let mut records = self.ack_records.lock();
+        let mut records = self.records.lock();
         self.coordinator.read_chain(|chain| {
             if self.coordinator.party == Party::Leader {
-                records.sample_chain(self.get_time(), chain);
+                records.sample_chain(self.start_time.elapsed(), chain);
             }
             records.find_missing_block(chain).or(records.latest_block)
         })
@@ -113,16 +123,16 @@ impl PrimaryState {
     /// Returns whether the other operator or a worker has reported exactly `block`. A later block of its term proves nothing,
     /// because it may follow the replacement.
     pub(super) fn is_block_reported(&self, block: AckedBlock) -> bool {
-        self.ack_records.lock().known_blocks.iter().any(|known| known == block)
+        self.records.lock().known_blocks.iter().any(|known| known == block)
     }
 
     pub(super) fn find_missing_block(&self) -> Option<AckedBlock> {
-        let records = self.ack_records.lock();
+        let records = self.records.lock();
         self.coordinator.read_chain(|chain| records.find_missing_block(chain))
     }
 
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {
-        let records = self.ack_records.lock();
+        let records = self.records.lock();
         self.coordinator.read_chain(|chain| {
             Some(MissingAcks { height: chain.get_height(), acked_height: records.find_missing_block(chain)?.height })
         })
@@ -130,7 +140,7 @@ impl PrimaryState {
 
     /// Fails if `checkpoint` lacks an acked block of this ledger, as a longer branch from a backup can.
     pub(super) fn check_adoption(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let records = self.ack_records.lock();
+        let records = self.records.lock();
         let lost_block = self.coordinator.read_chain(|chain| {
             let own_blocks = chain.get_acked_blocks();
             // The helper's own last block can still be voided.
@@ -143,61 +153,16 @@ impl PrimaryState {
         bail!("the other operator's ledger has continued an old copy, and lacks the acked block {height}")
     }
 
-    /// Leader: has blocks co-signed for as long as the ledger holds every acked one.
-    pub(super) async fn run_guarded_cosigning(&self) {
-        while !(self.are_settings_known() && self.can_detect_old_ledger()) {
-            wait_for_signal(&self.proposer_signal, TIMING.retry_delay).await;
-        }
-        loop {
-            while let Some(missing) = self.find_missing_acks() {
-                let result = match self.advance_block_abandonment().await {
-                    Some(result) => result,
-                    None => self.adopt_acked_blocks(missing).await,
-                };
-                if let Err(error) = result {
-                    tracing::error!(error = format!("{error:#}"), "{missing}");
-                    sleep(CATCH_UP_RETRY_DELAY).await;
-                }
-            }
-            // A worker that starts late can still show that the ledger is old.
-            let wait_for_missing_acks = async {
-                while self.find_missing_acks().is_none() {
-                    self.record_signal.notified().await;
-                }
-            };
-            let run_cosigning = async {
-                self.wait_for_confirmation().await;
-                self.run_cosigning().await
-            };
-            tokio::select! {
-                () = run_cosigning => {}
-                () = wait_for_missing_acks => {}
-            }
-        }
-    }
-
-    /// Returns whether a node would reveal an old ledger: the helper's primary, if it has co-signed a block in its term, or
-    /// else the workers, once they have had the time to register.
-    fn can_detect_old_ledger(&self) -> bool {
-        let (scheduler, cosigner, now) = (self.scheduler.lock(), self.cosigner.lock(), self.get_time());
-        cosigner.get_peer_status(now).is_some_and(|status| status.is_synchronized)
-            || self.has_worker_records(&scheduler)
-    }
-
     /// Returns whether `copy_count` workers have brought their records, and the others have had the time to. The period
     /// follows the last of those registrations, because a worker reports its release only afterwards.
     pub(super) fn has_worker_records(&self, scheduler: &Scheduler) -> bool {
-        let start_time = self.ack_records.lock().registration_time;
-        start_time.is_some_and(|time| self.get_time() >= time + scheduler.get_registration_deadline())
+        let start_time = self.records.lock().registration_time;
+        start_time.is_some_and(|time| self.start_time.elapsed() >= time + scheduler.get_registration_deadline())
     }
 
-    async fn adopt_acked_blocks(&self, missing: MissingAcks) -> Result<()> {
-        let peer = &self.coordinator.peer;
-        let peer_height = peer.call(GetHeight {}, TIMING.query_timeout).await?;
-        ensure!(missing.may_be_in_ledger(peer_height), "the helper's ledger ends at block {peer_height}");
-        self.adopt_checkpoint(peer.call(GetCheckpoint {}, CHECKPOINT_TIMEOUT).await?, None).await?;
-        self.proposer.lock().request_block();
-        Ok(())
+    /// Waits for at most `timeout` until a node reports a block.
+    pub(super) async fn wait_for_report(&self, timeout: Duration) {
+        self.records.wait_for_signal(timeout).await;
     }
 }
 

@@ -77,7 +77,9 @@ impl PrimaryState {
 
     pub(super) async fn handle_set_approval(self: Arc<Self>, SetApproval { approval }: SetApproval) -> Result<()> {
         // An old ledger takes only the approval that abandons what it lacks, and its withdrawal.
-        if self.find_missing_acks().is_none() || approval.as_ref().is_some_and(|approval| !approval.abandons_blocks()) {
+        if self.acks.find_missing_acks().is_none()
+            || approval.as_ref().is_some_and(|approval| !approval.abandons_blocks())
+        {
             self.wait_until_synchronized().await?;
         }
         while !self.is_approval_known() {
@@ -91,21 +93,21 @@ impl PrimaryState {
 
     async fn approve_change(&self, approval: Arc<Approval>) -> Result<()> {
         tracing::info!(change = %approval.change, hash = %approval.compute_hash(), "an administrator approves a change");
-        self.wait_for_registrations().await;
+        self.scheduler.wait_for_registrations().await;
         self.check_worker_memory(&approval.change)?;
         self.check_losses(&approval).await?;
         {
             let mut cosigner = self.cosigner.lock();
             self.coordinator.read_chain(|chain| cosigner.approve_change(chain, approval.clone()))?;
         }
-        self.scheduler_signal.notify_one();
+        self.scheduler.wake_loop();
         self.replicate_approval(&format!("the approval ({})", approval.change)).await
     }
 
     async fn withdraw_approval(&self) -> Result<()> {
         tracing::info!("an administrator withdraws the approval");
         // A block whose commit had an unknown outcome precedes this empty command, so the ledger then shows it.
-        let guard = self.lock_commands().await;
+        let guard = self.command_log.lock_commands().await;
         self.coordinator.replica.propose(Command::MergeSettings(Box::default()).into()).await??;
         let result = {
             let mut cosigner = self.cosigner.lock();

@@ -32,7 +32,7 @@ impl PrimaryState {
     pub(super) fn check_consent(&self, body: &BlockBody) -> Result<(), Objection> {
         // A release that the ledger lacks shows that a lost ledger held this block, which must be signed again. An
         // abandonment would only make that release count as part of the ledger.
-        if !self.has_releases() && body.get_abandonment().is_none() {
+        if !self.scheduler.has_releases() && body.get_abandonment().is_none() {
             return Ok(());
         }
         self.check_settings(body)

@@ -7,16 +7,13 @@ use anyhow::{Context, Result, ensure};
 use duet_control::{DeviceLimiter, Objection, TIMING, may_be_acked};
 use duet_ledger::{
     Block, BlockBody, Checkpoint, Command, CosignReply, EPOCH_DURATION, LedgerError, NextBlock, Proposal,
-    SubmissionResult,
 };
 use duet_protocol::Party;
-use duet_protocol::http::ErrorCode;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::term::{PrimaryState, Responder, wait_for_signal};
-use crate::Failure;
-use crate::api::{Cosign, GetCheckpoint, GetHeight, PutCheckpoint, ReplaceBlock, SealRound, Submit};
+use super::submissions::Responder;
+use super::term::PrimaryState;
+use crate::api::{Cosign, GetCheckpoint, GetHeight, PutCheckpoint, ReplaceBlock};
 
 /// How often the proposer's timers are checked.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,22 +29,6 @@ const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl PrimaryState {
-    pub(super) async fn handle_submit(self: Arc<Self>, request: Submit) -> Result<Result<SubmissionResult, Failure>> {
-        let (responder, result) = oneshot::channel();
-        if self.proposer.lock().handle_submission(self.get_time(), request.submission, responder).is_err() {
-            return Ok(Err(Failure::new(ErrorCode::Overloaded, "the ledger's queue is full")));
-        }
-        self.proposer_signal.notify_one();
-        result.await.context("the outcome of the submission is unknown")
-    }
-
-    pub(super) async fn handle_seal_round(self: Arc<Self>, SealRound { round }: SealRound) -> Result<()> {
-        let mut proposer = self.proposer.lock();
-        self.coordinator.read_chain(|chain| proposer.request_seal(chain, round))?;
-        self.proposer_signal.notify_one();
-        Ok(())
-    }
-
     /// Proposes blocks and has them co-signed, one at a time. A block that an earlier primary left pending goes first.
     pub(super) async fn run_cosigning(&self) {
         let mut responders = BlockResponders::default();
@@ -72,14 +53,6 @@ impl PrimaryState {
         }
     }
 
-    /// Refuses the submissions that no block has taken in time.
-    pub(super) fn expire_submissions(&self, code: ErrorCode) {
-        let mut proposer = self.proposer.lock();
-        while let Some(responder) = proposer.poll_expired(self.get_time()) {
-            let _ = responder.send(Err(Failure::new(code, "the ledger did not take the upload in time")));
-        }
-    }
-
     /// Commits the block that is due, if any, and sets the earliest time of the next.
     async fn propose_block(&self, next_block_time: &mut Instant) -> Result<BlockResponders> {
         let (height, next_block) = {
@@ -95,7 +68,7 @@ impl PrimaryState {
             })
         };
         let Some(NextBlock { mut body, responders }) = next_block else {
-            wait_for_signal(&self.proposer_signal, IDLE_INTERVAL).await;
+            self.proposer.wait_for_signal(IDLE_INTERVAL).await;
             return Ok(BlockResponders::default());
         };
         let replica = &self.coordinator.replica;
@@ -125,7 +98,7 @@ impl PrimaryState {
         let height = proposal.header.value.height;
         tracing::warn!(height, %objection, "voiding the pending block");
         // The helper's status may have changed, and the next block must not repeat the refused entries.
-        self.exchange_signal.notify_one();
+        self.cosigner.wake_loop();
         let body = BlockBody { round_size: proposal.body.round_size, term_id: self.term_id, ..BlockBody::default() };
         let header = coordinator.read_chain(|chain| chain.execute(&body).header);
         ensure!(header.height == height, "block {height} is no longer pending");
@@ -195,8 +168,8 @@ impl PrimaryState {
             height = checkpoint.get_height(),
             "this ledger is behind; adopting the other operator's checkpoint"
         );
-        self.wait_for_registrations().await;
-        self.check_adoption(&checkpoint)?;
+        self.scheduler.wait_for_registrations().await;
+        self.acks.check_adoption(&checkpoint)?;
         let adoption = Command::Adopt(Box::new(checkpoint));
         let append = pending.map(|proposal| Command::Append(Box::new(proposal)));
         self.check_releases([adoption.clone()].into_iter().chain(append).collect()).await?;
@@ -216,7 +189,7 @@ impl PrimaryState {
         if self.may_have_released(&original).await? {
             self.wait_for_worker_records().await?;
         }
-        let may_void = self.has_releases() || original.body.get_abandonment().is_some();
+        let may_void = self.scheduler.has_releases() || original.body.get_abandonment().is_some();
         self.sign_proposal(if may_void { &replacement } else { &original }).await
     }
 
@@ -283,7 +256,8 @@ impl BlockResponders {
 
 #[cfg(test)]
 mod tests {
-    use oneshot::error::TryRecvError;
+    use tokio::sync::oneshot;
+    use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
 

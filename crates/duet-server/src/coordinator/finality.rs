@@ -11,7 +11,7 @@ use duet_ledger::{AckedBlock, Command, Ledger, RetainedModel, SignedModel};
 use duet_protocol::{Party, SignedVersion, Version};
 use tokio::time::{Instant, sleep};
 
-use super::term::{PrimaryState, wait_for_signal};
+use super::term::PrimaryState;
 use crate::api::{ConfirmVersion, GetHead, GetLedgerStatus, GetManifest, GetVersion, LedgerStatus, ListModels};
 
 /// The leader's commit and its next status usually take a few milliseconds.
@@ -22,19 +22,19 @@ impl PrimaryState {
     pub(super) async fn run_block_confirmation(&self) {
         loop {
             if let Some((block, _)) = self.coordinator.read_ledger(find_voidable_publication)
-                && self.is_block_reported(block)
+                && self.acks.is_block_reported(block)
             {
                 match self.coordinator.replica.propose(Command::ConfirmBlock(block).into()).await {
-                    Ok(_) => self.scheduler_signal.notify_one(),
+                    Ok(_) => self.scheduler.wake_loop(),
                     Err(error) => tracing::warn!(%error, "cannot record the leader's commit of a publication"),
                 }
             }
-            wait_for_signal(&self.record_signal, TIMING.exchange_interval).await;
+            self.acks.wait_for_report(TIMING.exchange_interval).await;
         }
     }
 
     pub(super) async fn handle_confirm_version(self: Arc<Self>, request: ConfirmVersion) -> Result<()> {
-        self.handle_peer_block(Some(request.block));
+        self.acks.handle_peer_block(Some(request.block));
         Ok(())
     }
 
@@ -105,7 +105,7 @@ impl PrimaryState {
     /// Returns whether `version` is still voidable after [`COMMIT_TIMEOUT`].
     async fn is_version_hidden(&self, version: Option<Version>) -> bool {
         // An old ledger cannot tell what was shown before, and reports itself as unsynchronized.
-        if self.find_missing_acks().is_some() {
+        if self.acks.find_missing_acks().is_some() {
             return false;
         }
         let is_voidable = || self.find_first_voidable_version().is_some_and(|first| version >= Some(first));

@@ -18,13 +18,13 @@ impl PrimaryState {
     /// Returns whether the ledger is known to have caught up in this term.
     pub(super) fn is_synchronized(&self) -> bool {
         let has_cosigned = self.cosigner.lock().is_synchronized();
-        has_cosigned && self.are_settings_known() && self.find_missing_acks().is_none()
+        has_cosigned && self.scheduler.are_settings_known() && self.acks.find_missing_acks().is_none()
     }
 
     /// Succeeds if the ledger has caught up, and a quorum confirms that no other primary has continued it.
     pub(super) async fn confirm_synchronized(&self) -> Result<()> {
         if !self.is_synchronized() {
-            let cause = self.find_missing_acks().map_or_else(
+            let cause = self.acks.find_missing_acks().map_or_else(
                 || "this primary has not yet co-signed a block with the other operator".to_owned(),
                 |missing| missing.to_string(),
             );

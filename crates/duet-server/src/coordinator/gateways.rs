@@ -18,16 +18,16 @@ impl PrimaryState {
     async fn execute_call(self: Arc<Self>, call: Call) -> Result<Reply> {
         Ok(match call {
             Call::Register(request) => Reply::Register(self.handle_register(request).await?),
-            Call::Report(request) => Reply::Report(self.handle_report(request).await?),
+            Call::Report(request) => Reply::Report(self.scheduler.handle_report(request)?),
             Call::PollCommands(PollCommands { session }) => {
                 Reply::PollCommands(self.scheduler.lock().poll_commands(self.get_time(), session)?)
             }
             Call::Submit(request) => {
                 ensure!(self.coordinator.party == Party::Leader, "only the leader takes submissions");
-                Reply::Submit(self.handle_submit(request).await?)
+                Reply::Submit(self.proposer.handle_submit(request).await?)
             }
-            Call::GetOpeningSeed(request) => Reply::GetOpeningSeed(self.handle_get_opening_seed(request).await?),
-            Call::LocateBlob(request) => Reply::LocateBlob(self.handle_locate_blob(request).await?),
+            Call::GetOpeningSeed(request) => Reply::GetOpeningSeed(self.sealing_keys.handle_get_opening_seed(request)?),
+            Call::LocateBlob(request) => Reply::LocateBlob(self.scheduler.handle_locate_blob(request).await?),
             Call::GetVersion(request) => Reply::GetVersion(self.handle_get_final_version(request).await?),
             Call::GetUploadStatus(request) => Reply::GetUploadStatus(self.handle_get_upload_status(request).await?),
             Call::GetLastListing(request) => Reply::GetLastListing(self.handle_get_last_listing(request).await?),

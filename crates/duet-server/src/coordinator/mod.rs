@@ -4,6 +4,8 @@ mod abandonment;
 mod acks;
 mod approvals;
 mod backfill;
+mod catch_up;
+mod command_log;
 mod commands;
 mod cosigning;
 mod device_counts;
@@ -30,10 +32,14 @@ mod review;
 mod round_age;
 mod scheduling;
 mod sealing_keys;
+mod sessions;
 mod settings;
+mod signaled;
+mod submissions;
 mod term;
 mod throughput;
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -180,7 +186,7 @@ impl Coordinator {
                     ))
                 }
             })
-            .route(move |_: GetReplicaStatus| std::future::ready(Ok(replica.get_status())))
+            .route(move |_: GetReplicaStatus| ready(Ok(replica.get_status())))
             .merge(self.create_device_count_router())
             .merge(self.approval_copy.create_router())
             .merge(proxy::create_router(&self.client))
@@ -188,11 +194,11 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_upload_status))
             .merge(self.route_ungated(PrimaryState::handle_get_last_listing))
             .merge(self.route_ungated(PrimaryState::handle_register))
-            .merge(self.route_ungated(PrimaryState::handle_report))
-            .merge(self.route_ungated(PrimaryState::handle_poll_commands))
+            .merge(self.route_ungated(|term, request| ready(term.scheduler.handle_report(request))))
+            .merge(self.route_ungated(async |term, request| term.scheduler.handle_poll_commands(request).await))
             .merge(self.route_ungated(PrimaryState::handle_execute_calls))
-            .merge(self.route_ungated(PrimaryState::handle_locate_blob))
-            .merge(self.route_ungated(PrimaryState::handle_get_opening_seed))
+            .merge(self.route_ungated(async |term, request| term.scheduler.handle_locate_blob(request).await))
+            .merge(self.route_ungated(|term, request| ready(term.sealing_keys.handle_get_opening_seed(request))))
             .merge(self.route_ungated(PrimaryState::handle_read_list))
             .merge(self.route_ungated(PrimaryState::handle_get_final_version))
             .merge(self.route(PrimaryState::handle_get_final_head))
@@ -217,9 +223,9 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_get_record_page))
             .merge(match self.party {
                 Party::Leader => self
-                    .route_ungated(PrimaryState::handle_submit)
+                    .route_ungated(async |term, request| term.proposer.handle_submit(request).await)
                     .merge(self.route_ungated(PrimaryState::handle_screen_uploads))
-                    .merge(self.route(PrimaryState::handle_seal_round)),
+                    .merge(self.route(|term, request| ready(term.proposer.handle_seal_round(request)))),
                 Party::Helper => self
                     .route_ungated(PrimaryState::handle_cosign)
                     .merge(self.route_ungated(PrimaryState::handle_replace_block))

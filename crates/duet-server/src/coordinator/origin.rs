@@ -120,7 +120,7 @@ impl PrimaryState {
     pub(super) async fn handle_confirm_ledger(self: Arc<Self>, _: ConfirmLedger) -> Result<()> {
         ensure!(self.coordinator.party == Party::Leader, "only the leader's administrator confirms the ledgers");
         self.wait_for_worker_records().await?;
-        if let Some(missing) = self.find_missing_acks() {
+        if let Some(missing) = self.acks.find_missing_acks() {
             return Err(missing.into());
         }
         ensure!(self.needs_confirmation().is_some(), "the other operator is unreachable");

@@ -6,7 +6,7 @@ use anyhow::Result;
 use duet_control::{Conditions, LedgerRecord, PeerStatus, TIMING};
 use tokio::time::timeout;
 
-use super::term::{PrimaryState, wait_for_signal};
+use super::term::PrimaryState;
 use crate::api::ExchangeStatus;
 
 impl PrimaryState {
@@ -34,7 +34,7 @@ impl PrimaryState {
                     TIMING.exchange_interval
                 }
             };
-            wait_for_signal(&self.exchange_signal, interval).await;
+            self.cosigner.wait_for_signal(interval).await;
         }
     }
 
@@ -47,7 +47,7 @@ impl PrimaryState {
         // This is read before `ledger_record`, so that the workers get the record of a version together with it.
         let first_voidable_version = self.find_first_voidable_version();
         let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
-        let missing_acks = self.find_missing_acks().map(|_| "the ledger lacks acked uploads");
+        let missing_acks = self.acks.find_missing_acks().map(|_| "the ledger lacks acked uploads");
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
         let conditions =
             self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window));
@@ -57,11 +57,11 @@ impl PrimaryState {
 
     fn create_ledger_record(&self) -> LedgerRecord {
         let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
-        LedgerRecord { acked_blocks: self.sample_acked_block().into_iter().collect(), settings }
+        LedgerRecord { acked_blocks: self.acks.sample_acked_block().into_iter().collect(), settings }
     }
 
     fn create_peer_status(&self) -> PeerStatus {
-        let (acked_block, ledger_origin) = (self.sample_acked_block(), self.coordinator.get_ledger_origin());
+        let (acked_block, ledger_origin) = (self.acks.sample_acked_block(), self.coordinator.get_ledger_origin());
         let (key, scheduler, cosigner) = (self.update_sealing_keys().0, self.scheduler.lock(), self.cosigner.lock());
         let status =
             self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key));
@@ -69,9 +69,9 @@ impl PrimaryState {
     }
 
     fn record_peer_status(&self, status: PeerStatus) {
-        self.handle_peer_block(status.acked_block);
+        self.acks.handle_peer_block(status.acked_block);
         self.cosigner.lock().handle_peer_status(self.get_time(), status);
-        self.scheduler_signal.notify_one();
-        self.proposer_signal.notify_one();
+        self.scheduler.wake_loop();
+        self.proposer.wake_loop();
     }
 }

@@ -116,7 +116,7 @@ impl PrimaryState {
         if self.is_synchronized() || self.wait_until_synchronized().await.is_ok() {
             return models;
         }
-        self.wait_for_registrations().await;
+        self.scheduler.wait_for_registrations().await;
         let (client, deployment) = (&self.coordinator.client, &self.coordinator.deployment);
         let min_version = self.coordinator.read_chain(|chain| chain.get_next_version());
         let workers = self.scheduler.lock().list_workers();
@@ -154,7 +154,7 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_get_ledger_status(self: Arc<Self>, _: GetLedgerStatus) -> Result<LedgerStatus> {
-        while !self.are_settings_known() {
+        while !self.scheduler.are_settings_known() {
             tokio::time::sleep(TIMING.retry_delay).await;
         }
         Ok(self.get_ledger_status())
@@ -163,7 +163,7 @@ impl PrimaryState {
     pub(super) fn get_ledger_status(&self) -> LedgerStatus {
         let (sealing_key, key_window) = self.update_sealing_keys();
         let (is_synchronized, missing_acks) =
-            (self.is_synchronized() && self.is_approval_known(), self.find_missing_acks());
+            (self.is_synchronized() && self.is_approval_known(), self.acks.find_missing_acks());
         let confirmation_request = (self.needs_confirmation() == Some(true)).then(|| CONFIRMATION_REQUEST.to_owned());
         let scheduler = self.scheduler.lock();
         let (cosigner, now) = (self.cosigner.lock(), self.get_time());

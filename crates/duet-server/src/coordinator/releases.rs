@@ -11,19 +11,7 @@ impl PrimaryState {
     /// commit of each block, so it first completes the ledger's records.
     pub(super) async fn check_block_releases(&self, create_command: impl FnOnce() -> Command) -> Result<()> {
         self.backfill_before_first_block().await;
-        if self.has_releases() { Ok(()) } else { self.check_releases(vec![create_command()]).await }
-    }
-
-    /// Returns whether the ledger holds every reported release.
-    pub(super) fn has_releases(&self) -> bool {
-        let scheduler = self.scheduler.lock();
-        self.coordinator.read_chain(|chain| scheduler.get_releases().iter().all(|release| release.is_in_chain(chain)))
-    }
-
-    /// Waits until the running workers have registered, and so reported their releases and their settings.
-    pub(super) async fn wait_for_registrations(&self) {
-        let deadline = self.scheduler.lock().get_registration_deadline();
-        tokio::time::sleep(deadline.saturating_sub(self.get_time())).await;
+        if self.scheduler.has_releases() { Ok(()) } else { self.check_releases(vec![create_command()]).await }
     }
 
     /// Helper: returns whether `proposal` is the next block, seals a round, and may have been in a ledger that is lost.

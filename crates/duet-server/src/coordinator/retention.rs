@@ -46,7 +46,7 @@ impl PrimaryState {
         let helper = self.coordinator.peer.call(SignRetention {}, TIMING.query_timeout).await?;
         let leader = self.coordinator.read_chain(Chain::derive_retention_state);
         self.proposer.lock().set_inherited_retention(InheritedRetention { leader, helper });
-        self.proposer_signal.notify_one();
+        self.proposer.wake_loop();
         Ok(())
     }
 }

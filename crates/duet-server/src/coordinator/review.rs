@@ -24,19 +24,19 @@ impl PrimaryState {
         ensure!(is_approval_known, "a change awaits the approval's copies at a majority of the coordinators");
         let has_copy_count_records = || {
             let scheduler = self.scheduler.lock();
-            scheduler.count_workers() >= self.coordinator.policy.copy_count || self.has_worker_records(&scheduler)
+            scheduler.count_workers() >= self.coordinator.policy.copy_count || self.acks.has_worker_records(&scheduler)
         };
         wait_for_workers(|| body.seal.is_none() || has_copy_count_records()).await?;
-        wait_for_workers(|| body.get_abandonment().is_none() || self.has_worker_records(&self.scheduler.lock()))
+        wait_for_workers(|| body.get_abandonment().is_none() || self.acks.has_worker_records(&self.scheduler.lock()))
             .await?;
         let needs_report = body.seal.is_some() && self.coordinator.party == Party::Leader;
         ensure!(!needs_report || self.cosigner.lock().has_pause_report(), "a seal awaits the helper's status");
         Ok(())
     }
 
-    /// Returns once [`Self::has_worker_records`] holds.
+    /// Returns once [`AckTracker::has_worker_records`](super::acks::AckTracker::has_worker_records) holds.
     pub(super) async fn wait_for_worker_records(&self) -> Result<()> {
-        wait_for_workers(|| self.has_worker_records(&self.scheduler.lock())).await
+        wait_for_workers(|| self.acks.has_worker_records(&self.scheduler.lock())).await
     }
 
     /// Returns this operator's `objection` if it voids `body`, and fails while that block must wait.
@@ -72,7 +72,7 @@ impl PrimaryState {
                 self.cosigner.lock().review_blobs(self.get_time(), header, &blobs, &scheduler)
             };
             match decision {
-                Decision::Refuse(objection) if self.has_releases() => return Err(objection.into()),
+                Decision::Refuse(objection) if self.scheduler.has_releases() => return Err(objection.into()),
                 Decision::Sign | Decision::Refuse(_) => return Ok(()),
                 Decision::Wait => sleep(POLL_INTERVAL).await,
             }

@@ -3,18 +3,28 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::KeyWindow;
+use duet_control::{KeySchedule, KeyWindow};
 use duet_protocol::{Day, SealingKey, Secret, Signed};
+use parking_lot::Mutex;
 
-use super::term::PrimaryState;
+use super::Coordinator;
 use crate::api::GetOpeningSeed;
 
-impl PrimaryState {
+pub(super) struct SealingKeyManager {
+    coordinator: Arc<Coordinator>,
+    /// The schedule, and this operator's current key, which costs a signature to derive.
+    state: Mutex<(KeySchedule, Option<Signed<SealingKey>>)>,
+}
+
+impl SealingKeyManager {
+    pub(super) fn new(coordinator: Arc<Coordinator>) -> Self {
+        Self { coordinator, state: Mutex::default() }
+    }
+
     /// Follows the operator's agreed time and the ledger, and returns the advertised key and the keys in use.
-    pub(super) fn update_sealing_keys(&self) -> (Signed<SealingKey>, KeyWindow) {
+    pub(super) fn update_keys(&self, is_synchronized: bool) -> (Signed<SealingKey>, KeyWindow) {
         let (coordinator, secret) = (&self.coordinator, &self.coordinator.secret);
-        let is_synchronized = self.cosigner.lock().is_synchronized();
-        let (mut schedule, mut key) = (self.key_schedule.lock(), self.sealing_key.lock());
+        let (schedule, key) = &mut *self.state.lock();
         let today = Day::from_unix_time(coordinator.leadership.clock.get_unix_time());
         let previous_window = schedule.get_window();
         let (window, salt) = coordinator.read_ledger(|ledger| {
@@ -34,12 +44,12 @@ impl PrimaryState {
     }
 
     /// Fails unless the keys that expire before `first_expiry` can be deleted, and from then on accepts none of them.
-    pub(super) fn start_key_deletion(&self, first_expiry: Day) -> Result<()> {
+    /// `peer_expiry` is the first that is valid by the other operator's clock.
+    pub(super) fn start_deletion(&self, first_expiry: Day, peer_expiry: Option<Day>) -> Result<()> {
         let is_recorded = self.coordinator.read_ledger(|ledger| ledger.get_settings().first_key_expiry >= first_expiry);
         if is_recorded {
             return Ok(());
         }
-        let peer_expiry = self.cosigner.lock().find_peer_valid_expiry(self.get_time());
         let peer_expiry = peer_expiry.context("no key was deleted, because the other operator is unreachable")?;
         ensure!(
             first_expiry <= peer_expiry,
@@ -47,18 +57,15 @@ impl PrimaryState {
             peer_expiry.0
         );
         ensure!(
-            self.key_schedule.lock().start_deletion(first_expiry),
+            self.state.lock().0.start_deletion(first_expiry),
             "no key was deleted, because a round may still need one that expires before day {}",
             first_expiry.0
         );
         Ok(())
     }
 
-    pub(super) async fn handle_get_opening_seed(
-        self: Arc<Self>,
-        GetOpeningSeed { id }: GetOpeningSeed,
-    ) -> Result<Secret> {
-        let is_needed = self.key_schedule.lock().get_window().needs_key(id);
+    pub(super) fn handle_get_opening_seed(&self, GetOpeningSeed { id }: GetOpeningSeed) -> Result<Secret> {
+        let is_needed = self.state.lock().0.get_window().needs_key(id);
         let seed = is_needed.then(|| self.coordinator.secret.derive_opening_seed(id)).flatten();
         seed.with_context(|| format!("the HPKE key {id} has expired, and no round needs it"))
     }

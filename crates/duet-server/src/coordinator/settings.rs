@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -29,7 +28,7 @@ impl PrimaryState {
     /// the next change that succeeds confirms it.
     pub(super) async fn change_recorded_settings(&self, change: Change) -> Result<()> {
         // A drain is judged by the registered workers, and by the settings that they bring back.
-        self.wait_for_registrations().await;
+        self.scheduler.wait_for_registrations().await;
         self.commit_command(Command::ChangeSetting(change.clone(), self.term_id)).await?;
         let is_pause_command = matches!(change, Change::SetPaused(_));
         let reported_pause = is_pause_command.then(|| self.cosigner.lock().handle_pause_command()).flatten();
@@ -41,11 +40,6 @@ impl PrimaryState {
             _ = timeout(TIMING.exchange_timeout, self.wait_for_pause_report()).await;
         }
         Ok(())
-    }
-
-    /// Returns whether a worker has brought its copy of the settings, or none is running.
-    pub(super) fn are_settings_known(&self) -> bool {
-        self.has_registration.load(Ordering::Relaxed) || self.get_time() >= TIMING.registration_period
     }
 
     /// Commits the changes in a worker's `copy` that the ledger lacks.
@@ -73,7 +67,7 @@ impl PrimaryState {
         if find_update().is_none() {
             return Ok(false);
         }
-        let _guard = self.settings_lock.lock().await;
+        let _guard = self.command_log.lock_settings().await;
         let Some(settings) = find_update() else { return Ok(false) };
         self.commit_command(Command::MergeSettings(Box::new(settings))).await.map(|()| true)
     }
@@ -84,7 +78,7 @@ impl PrimaryState {
             let (cosigner, now) = (self.cosigner.lock(), self.get_time());
             self.coordinator.read_ledger(|ledger| cosigner.is_pause_report_pending(now, ledger.get_settings()))
         };
-        self.exchange_signal.notify_one();
+        self.cosigner.wake_loop();
         while is_pending() {
             sleep(TIMING.retry_delay).await;
         }

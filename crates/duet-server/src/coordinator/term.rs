@@ -1,53 +1,42 @@
 //! The state that a coordinator has only while it is the primary. None of it is replicated.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Cosigner, KeySchedule, Scheduler, WorkerId};
-use duet_ledger::{Change, Command, Ledger, ProposalGuard, Proposer, SubmissionResult, TermId};
+use duet_control::{Cosigner, KeyWindow};
+use duet_ledger::{Change, Command, ProposalGuard, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedMutexGuard, oneshot};
 use tokio::time::Instant;
 
 use super::Coordinator;
-use super::acks::AckRecords;
+use super::acks::AckTracker;
+use super::command_log::CommandLog;
+use super::sealing_keys::SealingKeyManager;
+use super::sessions::SharedScheduler;
+use super::signaled::Signaled;
+use super::submissions::SharedProposer;
 use super::throughput::Throughput;
-use crate::Failure;
 
-/// Receives the result of one submission. It is dropped if the result is unknown.
-pub(super) type Responder = oneshot::Sender<Result<SubmissionResult, Failure>>;
-
+/// The components of one term. Each owns its locks and calls no other, and the methods of this type combine them.
+///
 /// Locks are taken in the order of the fields, and the ledger is read last.
 pub(super) struct PrimaryState {
     pub(super) coordinator: Arc<Coordinator>,
     start_time: Instant,
     pub(super) raft_term: Option<u64>,
     pub(super) term_id: TermId,
-    /// Held while a worker's settings are merged, so that equal copies cost one commit.
-    pub(super) settings_lock: tokio::sync::Mutex<()>,
-    /// Held from the validation of a command until it is applied.
-    command_lock: Arc<tokio::sync::Mutex<()>>,
-    pub(super) scheduler: Mutex<Scheduler>,
-    pub(super) proposer: Mutex<Proposer<Responder>>,
+    pub(super) command_log: CommandLog,
+    pub(super) scheduler: SharedScheduler,
+    pub(super) proposer: SharedProposer,
     pub(super) proposal_guard: Mutex<ProposalGuard>,
-    pub(super) cosigner: Mutex<Cosigner>,
-    pub(super) ack_records: Mutex<AckRecords>,
+    /// Its loop exchanges the statuses.
+    pub(super) cosigner: Signaled<Cosigner>,
+    pub(super) acks: AckTracker,
     pub(super) throughput: Mutex<Throughput>,
-    pub(super) key_schedule: Mutex<KeySchedule>,
-    /// This operator's key, which costs a signature to derive.
-    pub(super) sealing_key: Mutex<Option<Signed<SealingKey>>>,
-    /// Wakes each worker's `PollCommands` call.
-    pub(super) command_signals: Mutex<HashMap<WorkerId, Arc<Notify>>>,
-    pub(super) scheduler_signal: Notify,
-    pub(super) proposer_signal: Notify,
-    pub(super) exchange_signal: Notify,
-    pub(super) record_signal: Notify,
-    /// Whether the record of any worker has been taken.
-    pub(super) has_registration: AtomicBool,
+    pub(super) sealing_keys: SealingKeyManager,
     /// Whether the coordinators' copies of the approval have been read.
     pub(super) is_approval_known: AtomicBool,
     /// Whether an administrator has confirmed two ledgers that are restored or empty.
@@ -56,34 +45,19 @@ pub(super) struct PrimaryState {
 
 impl PrimaryState {
     pub(super) fn new(coordinator: Arc<Coordinator>, raft_term: Option<u64>) -> Self {
-        let multiset_key =
-            coordinator.secret.derive_worker_secrets(&coordinator.deployment, coordinator.party).derive_multiset_key();
-        let round_age = coordinator.read_ledger(Ledger::get_round_age);
+        let start_time = Instant::now();
         Self {
-            start_time: Instant::now(),
-            command_lock: Arc::default(),
-            scheduler: Mutex::new(Scheduler::new(
-                coordinator.party,
-                coordinator.policy.clone(),
-                multiset_key,
-                Duration::ZERO,
-            )),
-            proposer: Mutex::new(Proposer::new(coordinator.policy.clone(), Duration::ZERO).with_round_age(round_age)),
-            proposal_guard: Mutex::default(),
-            cosigner: Mutex::new(Cosigner::new(coordinator.party, &coordinator.policy)),
-            settings_lock: tokio::sync::Mutex::default(),
+            start_time,
             raft_term,
             term_id: TermId(rand::random()),
-            ack_records: Mutex::new(coordinator.read_ledger(AckRecords::new)),
+            command_log: CommandLog::new(coordinator.clone()),
+            scheduler: SharedScheduler::new(coordinator.clone(), start_time),
+            proposer: SharedProposer::new(coordinator.clone(), start_time),
+            proposal_guard: Mutex::default(),
+            cosigner: Signaled::new(Cosigner::new(coordinator.party, &coordinator.policy)),
+            acks: AckTracker::new(coordinator.clone(), start_time),
             throughput: Mutex::default(),
-            key_schedule: Mutex::default(),
-            sealing_key: Mutex::default(),
-            command_signals: Mutex::default(),
-            scheduler_signal: Notify::new(),
-            proposer_signal: Notify::new(),
-            exchange_signal: Notify::new(),
-            record_signal: Notify::new(),
-            has_registration: AtomicBool::new(false),
+            sealing_keys: SealingKeyManager::new(coordinator.clone()),
             is_approval_known: AtomicBool::new(false),
             is_ledger_confirmed: AtomicBool::new(false),
             coordinator,
@@ -110,40 +84,24 @@ impl PrimaryState {
         self.start_time.elapsed()
     }
 
-    /// Waits for the command in progress, and excludes all others until the guard is dropped.
-    pub(super) async fn lock_commands(&self) -> OwnedMutexGuard<()> {
-        self.command_lock.clone().lock_owned().await
+    /// See [`SealingKeyManager::update_keys`].
+    pub(super) fn update_sealing_keys(&self) -> (Signed<SealingKey>, KeyWindow) {
+        let is_synchronized = self.cosigner.lock().is_synchronized();
+        self.sealing_keys.update_keys(is_synchronized)
     }
 
-    /// Validates, commits and applies `command`, one at a time. A replica stops at a logged command that is invalid.
+    /// Validates, commits and applies `command`, and wakes the loops that act on it.
     pub(super) async fn commit_command(&self, command: Command) -> Result<()> {
-        let guard = self.lock_commands().await;
+        let guard = self.command_log.lock_commands().await;
         if let Command::ChangeSetting(Change::DeleteSealingKeys(first_expiry), _) = command {
-            self.start_key_deletion(first_expiry)?;
+            let peer_expiry = self.cosigner.lock().find_peer_valid_expiry(self.get_time());
+            self.sealing_keys.start_deletion(first_expiry, peer_expiry)?;
         }
-        let coordinator = self.coordinator.clone();
-        let validate = move || coordinator.read_ledger(|ledger| ledger.validate(&command)).map(|()| command);
-        let command = duet_consensus::spawn_blocking(validate).await??;
-        self.check_command(&command)?;
-        let get_position = || self.coordinator.read_chain(|chain| (chain.get_open_round(), chain.get_next_version()));
-        let position = get_position();
-        // A command whose caller has gone is still committed, so the lock must outlast this future.
-        let replica = self.coordinator.replica.clone();
-        let commit = tokio::spawn(async move {
-            let _guard = guard;
-            replica.propose(command.into()).await
-        });
-        commit.await???;
         // The helper acts on a seal or a publication only once the leader's status shows it.
-        if get_position() != position {
-            self.exchange_signal.notify_one();
+        if self.command_log.commit_command(guard, command, |command| self.check_command(command)).await? {
+            self.cosigner.wake_loop();
         }
-        self.scheduler_signal.notify_one();
+        self.scheduler.wake_loop();
         Ok(())
     }
-}
-
-/// Waits until `signal` is notified, or for `timeout`.
-pub(super) async fn wait_for_signal(signal: &Notify, timeout: Duration) {
-    let _ = tokio::time::timeout(timeout, signal.notified()).await;
 }
