@@ -30,9 +30,12 @@ impl Reconstructions {
 impl Scheduler {
     /// Returns the files that `chain` requires, and that no registered worker has or may reconstruct.
     pub fn list_lost_files(&self, chain: &Chain) -> LostFiles {
-        let is_lost = |blob: &BlobId| {
-            !self.is_blob_readable(blob)
-                && !matches!(blob, BlobId::List { round, .. } if chain.get_list(*round).is_some())
+        let is_lost = |blob: &BlobId| match blob {
+            _ if self.is_blob_readable(blob) => false,
+            // Under load, the reports of the latest segments are still on their way.
+            BlobId::Segment(_) => self.storage.was_repair_attempted(blob),
+            BlobId::List { round, .. } => chain.get_list(*round).is_none(),
+            _ => true,
         };
         // The last scan has counted the blobs without a copy, and most calls find none.
         let blobs = (self.storage.sum_deficits().unavailable_count > 0).then(|| chain.list_required_blobs());

@@ -103,6 +103,11 @@ impl Storage {
         })
     }
 
+    /// Returns whether a worker has been told to restore `blob` since it last had all its copies.
+    pub(super) fn was_repair_attempted(&self, blob: &BlobId) -> bool {
+        self.repairs.get(blob).is_some_and(Repair::was_attempted)
+    }
+
     pub(super) fn is_repair_expected(&self) -> bool {
         self.is_repair_expected || self.sweep.count_unverified_windows() > 0
     }

@@ -190,6 +190,22 @@ fn a_fetch_response_cannot_replace_or_omit_the_gram_matrix() {
 }
 
 #[test]
+fn the_losses_of_a_record_are_signed_and_do_not_enlarge_a_fetch_response() {
+    let fixture = Fixture::new();
+    let (request, secret, decoder) = fixture.seal_fetch(1);
+    let plain = fixture.sign_version(Round(0), &[]).record;
+    let lists = duet_protocol::Loss::Files(duet_protocol::FileGroup::Lists, (0..1000).map(|round| 2 * round).collect());
+    let record = VersionRecord { losses: vec![lists], ..plain.clone() };
+    assert_ne!(record.compute_hash(), plain.compute_hash());
+    assert_eq!(duet_protocol::decode::<VersionRecord>(&encode(&record)).unwrap(), record);
+    let header = fixture.sign_header(Digest::default(), record.compute_hash());
+    let bytes = encode(&fixture.answer_fetch(&request, SignedVersion { record, header }));
+    assert!(bytes.len() <= FetchResponse::get_max_length(fixture.deployment.get_catalog()));
+    let response: FetchResponse = duet_protocol::decode(&bytes).unwrap();
+    response.open(&fixture.deployment, &secret, &decoder, Version(0)).unwrap();
+}
+
+#[test]
 fn each_answer_has_its_own_mask_up_to_the_last_byte_of_the_tag() {
     let fixture = Fixture::new();
     let (secret, record) = (fixture.seal_fetch(1).1, fixture.sign_version(Round(0), &[]).record);

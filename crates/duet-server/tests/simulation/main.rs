@@ -10,6 +10,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod abandonment;
 mod admin;
 mod approvals;
 mod changes;

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 
 use duet_protocol::{
-    BlockHeader, CosignedHeader, MutableParameters, OperatorChanges, OperatorSecret, Parameters, Profile, Secret,
-    UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
+    BlockHeader, CosignedHeader, FileGroup, MutableParameters, OperatorChanges, OperatorSecret, Parameters, Profile,
+    Secret, UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
 };
 
 use super::*;
@@ -91,6 +91,17 @@ impl History {
         history.versions = PARTIES.map(|_| versions.clone());
         history.lists = PARTIES.map(|_| lists.iter().map(|list| Some(build_list(list))).collect());
         history
+    }
+
+    /// Gives the record of `version` the `losses`, and signs it and all later ones again.
+    fn add_losses(&mut self, version: usize, losses: Vec<Loss>) {
+        self.versions[0][version].record.losses = losses;
+        for index in version..self.versions[0].len() {
+            let previous_hash = self.versions[0][index - 1].record.compute_hash();
+            let record = VersionRecord { previous_hash, ..self.versions[0][index].record.clone() };
+            self.versions[0][index] = self.sign_version(record, index as u64 + 1);
+        }
+        self.versions[1] = self.versions[0].clone();
     }
 
     fn new_valid() -> Self {
@@ -249,6 +260,39 @@ async fn accepts_a_list_that_passes_its_retention_during_the_audit() {
     assert_eq!((report.first_version, report.head.record.version), (Version(3), Version(3)));
     history.unpublished_count.set(3);
     assert_violation(history.get_auditor().check_history(None).await, "version 2 has passed its retention");
+}
+
+#[tokio::test]
+async fn only_a_signed_loss_explains_an_empty_round_or_a_missing_list() {
+    let mut history = History::new(&[&[1, 2], &[3, 4], &[], &[5, 6]]);
+    let checkpoint = history.versions[0][0].clone();
+    assert_violation(history.get_auditor().check_history(None).await, "neither uploads nor a change");
+    history.add_losses(3, vec![Loss::Round(None)]);
+    history.lists[1][0] = None;
+    assert_violation(history.get_auditor().check_history(Some(&checkpoint)).await, "no longer retained");
+    history.add_losses(4, vec![Loss::Files(FileGroup::Lists, [0].into_iter().collect())]);
+    let report = history.get_auditor().check_history(Some(&checkpoint)).await.unwrap();
+    assert_eq!((report.first_version, report.upload_count, report.changes.losses.0.len()), (Version(0), 4, 2));
+
+    // An operator cannot hide a loss, although the folded record has the same hash.
+    let original = std::mem::take(&mut history.versions[0][3].record.losses);
+    assert_violation(history.get_auditor().check_history(None).await, "the leader's record of version 3");
+    history.versions[0][3].record.losses = original;
+    history.versions[0][3].record = history.versions[0][3].record.fold_optional_fields();
+    assert_violation(history.get_auditor().check_history(None).await, "two different records of version 3");
+    history.versions[0] = history.versions[1].clone();
+    history.add_losses(2, vec![Loss::Round(None)]);
+    assert_violation(history.get_auditor().check_history(None).await, "its round is void, but has uploads");
+}
+
+#[tokio::test]
+async fn a_round_below_its_minimum_needs_the_change_that_releases_it() {
+    for (min_round_size, is_valid) in [(1, true), (2, false)] {
+        let parameters = MutableParameters { min_round_size, ..(&build_profile(Party::Leader).parameters).into() };
+        let change = OperatorChanges { change_count: 1, parameters: Some(parameters), ..Default::default() };
+        let history = History::with_changes(&[&[1], &[]], &[OperatorChanges::default(), change]);
+        assert_eq!(history.get_auditor().check_history(None).await.is_ok(), is_valid);
+    }
 }
 
 #[tokio::test]

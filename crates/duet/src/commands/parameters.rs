@@ -1,6 +1,6 @@
 //! `duet parameters`.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use duet_ledger::compute_released_round_size;
 use duet_model::Rule;
 use duet_protocol::{MutableParameters, ParameterOptions};
@@ -121,8 +121,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             && (1..min_round_size).contains(&open_upload_count);
         // Even values that are in force conflict with a pending or agreed change, which may replace them.
         let approval = create_approval(&status, CosignedChange::SetParameters(parameters));
-        let is_undisputed = approval.is_ok() && status.waiting_parameters.is_none();
-        if parameters == current && !requests_release && (is_undisputed || is_query) {
+        if parameters == current && !requests_release && (approval.is_ok() || is_query) {
+            if let Some(waiting) = status.waiting_parameters.filter(|_| !is_query) {
+                bail!(
+                    "these values are in force, but a change that is not yet published replaces them (set {waiting})"
+                );
+            }
             let retention = status.retention.map(ParameterOptions::from).unwrap_or_default();
             println!("In force: {}.", MutableParameters { options: retention.merge(current.options), ..current });
             return Ok(());

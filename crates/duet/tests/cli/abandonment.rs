@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use duet_client::{ErrorCode, MemoryStorage, Phone, Version};
+use duet_config::get_party_name;
 use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
 use duet_protocol::{OutcomeQuery, Party, Request, Round};
 use tempfile::TempDir;
@@ -214,6 +215,32 @@ async fn a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost() {
     assert_eq!(ask_for_outcome(&phone, &request).await, [Some(ErrorCode::ListsDeleted); 2]);
     let report = run_duet(directory, "audit deployment.json --checkpoint audit.json").await;
     assert!(report.contains("versions: 1 to 5") && report.contains("version 5: the lists of rounds 1\n"), "{report}");
+}
+
+#[tokio::test]
+async fn empty_ledgers_continue_from_the_workers_alone() {
+    let (directory, cluster) = start_cluster(|_| {}).await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    assert_eq!(complete_round(&phones).await, 2);
+    tokio::time::sleep(RECORD_DELAY).await;
+    cluster.stop_all().unwrap();
+    for Node { id, rpc, data_directory, .. } in list_nodes(&cluster, &PARTIES, NodeRole::Coordinator) {
+        fs::remove_dir_all(data_directory).unwrap();
+        let (party, address) = (get_party_name(id.party), &rpc.advertised);
+        let arguments =
+            format!("coordinator --initialize --config {party}/duet.toml --address {address} --data-dir data/{id}");
+        run_duet(directory, &arguments).await;
+    }
+    cluster.start_all().unwrap();
+    wait_for_output(directory, "abandon", "The deployment continues from version 1.").await;
+    // One approval alone changes nothing, and can be withdrawn.
+    run_duet(directory, "abandon --approve --config helper/duet.toml").await;
+    run_duet(directory, "withdraw --config helper/duet.toml").await;
+    abandon_at_both(directory, "the uploads of rounds 1 to 2.").await;
+    assert_eq!(phones.count_updates(Version(3)).await, 2);
+    abandon_at_both(directory, "the records of versions 0.").await;
+    assert_eq!(complete_round(&phones).await, 4);
+    run_duet(directory, "audit deployment.json").await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
-//! `duet parameters` with the values that are in force.
+//! `duet parameters` while another change is pending.
 
-use duet_protocol::Party;
+use duet_protocol::{Party, Version};
 
 use crate::support::phones::Phones;
 use crate::support::{assert_failure, run_duet, start_cluster_with, wait_until};
@@ -31,4 +31,34 @@ async fn values_in_force_are_refused_while_another_change_would_replace_them() {
     wait_until("the change waits for the open round", is_agreed).await;
     assert_failure(path, &keep_values, "a change that is not yet published").await;
     assert!(run_duet(path, &format_command(Party::Leader, "parameters")).await.contains("max_round_size=2"));
+}
+
+#[tokio::test]
+async fn parameters_join_a_restore_that_waits_for_the_open_round() {
+    let (directory, _cluster) = start_cluster_with(|options| {
+        (options.parameters.min_round_size, options.coordinators_per_operator) = (2, 1);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()));
+    phones.upload().await.unwrap();
+    for arguments in [
+        "model restore --model-version 0 --rows 3",
+        "parameters --retained-lists 900",
+        "parameters --retained-list-days 3",
+    ] {
+        for party in ["leader", "helper"] {
+            run_duet(path, &format!("{arguments} --config {party}/duet.toml")).await;
+        }
+    }
+    let status = run_duet(path, "status --config leader/duet.toml").await;
+    assert!(status.contains("restore 1 row; it follows round 0") && status.contains("Agreed since"), "{status}");
+    let retention = "retained_lists=900, retained_list_days=3";
+    assert!(run_duet(path, "parameters --config leader/duet.toml").await.contains(retention));
+    phones.upload().await.unwrap();
+    assert_eq!(phones.count_updates(Version(2)).await, 2);
+    let report = run_duet(path, "audit deployment.json").await;
+    assert!(
+        report.contains("restore:  version 2\nparameters from version 2") && report.contains(retention),
+        "{report}"
+    );
 }

@@ -44,6 +44,13 @@ impl AnswerChecker {
         self.attempts.len() - 1
     }
 
+    /// Returns the upload of the attempt `index`, and the round of its `answer` if that is an ack.
+    pub fn verify_answer(&self, index: usize, answer: &Answer) -> (UploadId, Option<Round>) {
+        let id = self.attempts[index].id;
+        let Answer::Acked(ack) = answer else { return (id, None) };
+        (id, Some(ack.verify(&self.topology.deployment, id).expect("P1: the ack is valid")))
+    }
+
     pub fn observe_inclusion(&mut self, id: UploadId, round: Round) {
         let earlier = self.inclusions.insert(id, (round, self.attempts.len()));
         assert_eq!(earlier, None, "P1: {id} was included again in round {round}");

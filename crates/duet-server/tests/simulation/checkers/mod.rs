@@ -7,6 +7,7 @@ mod answers;
 mod chain;
 mod changes;
 mod cordons;
+mod losses;
 mod models;
 mod progress;
 mod storage;
@@ -52,6 +53,8 @@ pub struct Checkers {
     pub chain: chain::ChainChecker,
     pub changes: changes::ChangeChecker,
     pub cordons: cordons::CordonChecker,
+    /// Set in a run that loses data.
+    pub losses: Option<losses::LossChecker>,
     pub models: models::ModelChecker,
     pub progress: progress::ProgressChecker,
     pub storage: storage::StorageChecker,
@@ -76,6 +79,7 @@ impl Checkers {
             chain: chain::ChainChecker::new(topology.clone()),
             changes: changes::ChangeChecker::new(topology.clone()),
             cordons: cordons::CordonChecker::new(topology.clone()),
+            losses: None,
             models: models::ModelChecker::new(topology.clone()),
             progress: progress::ProgressChecker::default(),
             storage: storage::StorageChecker::new(topology.clone()),
@@ -86,6 +90,13 @@ impl Checkers {
 
     /// Call this after each step of each coordinator. A block takes several steps, so none is missed.
     pub fn observe_chain(&mut self, party: Party, chain: &Chain) {
+        if let Some(losses) = &mut self.losses {
+            self.chain.open_round = self.chain.open_round.max(chain.get_open_round());
+            if party == Party::Leader {
+                losses.observe_chain(chain, &self.uploads, &mut self.models);
+            }
+            return;
+        }
         let next_height = self.chain.blocks.len() as u64 + 1;
         let is_helpers_next_block = party == Party::Helper && chain.get_height() == next_height;
         if let Some(agreement) = self.uncommitted_agreement.take_if(|_| chain.get_height() >= next_height) {
@@ -178,13 +189,20 @@ impl Checkers {
     }
 
     pub fn observe_answer(&mut self, attempt: usize, answer: &Answer) {
-        self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain, &self.changes);
+        match &mut self.losses {
+            Some(losses) => losses.observe_answer(self.answers.verify_answer(attempt, answer), answer),
+            None => self.answers.observe_answer(attempt, answer, &self.uploads, &self.chain, &self.changes),
+        }
     }
 
     pub fn observe_response(&mut self, server: NodeId, request: &Message, response: &Result<Bytes, RpcError>) {
         if let (Message::Rpc(call), Ok(response)) = (request, response) {
             let may_be_wrong = self.cordons.has_memory_fault();
-            self.totals.observe_response(server.get_party(), call, response, self.chain.open_round, may_be_wrong);
+            let round =
+                self.totals.observe_response(server.get_party(), call, response, self.chain.open_round, may_be_wrong);
+            if let Some((losses, round)) = self.losses.as_mut().zip(round) {
+                losses.observe_total(round);
+            }
         }
     }
 

@@ -16,11 +16,13 @@ pub struct ModelChecker {
     models: Vec<Vec<Row>>,
     /// For each version, the rows that the next one reverses.
     failed_rows: Vec<Vec<u32>>,
+    /// The latest version that a phone has fetched.
+    pub fetched_version: Version,
 }
 
 impl ModelChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, models: Vec::new(), failed_rows: Vec::new() }
+        Self { topology, models: Vec::new(), failed_rows: Vec::new(), fetched_version: Version(0) }
     }
 
     pub fn get_next_version(&self) -> Version {
@@ -67,7 +69,15 @@ impl ModelChecker {
         shards
     }
 
-    pub fn observe_fetch(&self, version: Version, row_indices: &[u32], rows: &[Option<ServingRow>]) {
+    /// Returns what must be added to the row `index` of the latest version to give `row`.
+    pub fn subtract_latest_row(&self, index: u32, row: &Row) -> Row {
+        let mut change = *row;
+        add_row(&mut change, &self.models.last().expect("a version is published")[index as usize], -1);
+        change
+    }
+
+    pub fn observe_fetch(&mut self, version: Version, row_indices: &[u32], rows: &[Option<ServingRow>]) {
+        self.fetched_version = self.fetched_version.max(version);
         let model = self.models.get(version.0 as usize).expect("P3: only a published version is served");
         assert_eq!(rows.len(), row_indices.len());
         for (index, row) in row_indices.iter().zip(rows) {

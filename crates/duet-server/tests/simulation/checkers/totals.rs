@@ -24,7 +24,7 @@ impl TotalChecker {
         queries.map(|query| query.round).collect::<BTreeSet<_>>().len()
     }
 
-    /// `may_be_wrong` says that a memory error may have changed a total.
+    /// `may_be_wrong` says that a memory error may have changed a total. Returns the round of a released total.
     pub fn observe_response(
         &mut self,
         party: Party,
@@ -32,12 +32,12 @@ impl TotalChecker {
         response: &[u8],
         open_round: Round,
         may_be_wrong: bool,
-    ) {
+    ) -> Option<Round> {
         if call.method_name != GetTotal::NAME {
-            return;
+            return None;
         }
         let GetTotal { query } = borsh::from_slice(&call.request).unwrap();
-        let Ok(total) = borsh::from_slice::<<GetTotal as Method>::Response>(response).unwrap() else { return };
+        let total = borsh::from_slice::<<GetTotal as Method>::Response>(response).unwrap().ok()?;
         let (round, hash) = (query.round, hash_bytes(&total.totals));
         assert!(round < open_round, "P0: the {party:?} released a total of the open round {round}");
         count_occurrence(format!("{:?} total", query.kind));
@@ -46,5 +46,6 @@ impl TotalChecker {
             may_be_wrong || hash == first_hash,
             "P0: the {party:?} released two values of a total of round {round}"
         );
+        Some(round)
     }
 }
