@@ -27,7 +27,10 @@ impl Ingest {
         let device = token.claims.authorize_key(&query.device_key)?;
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
         let request = SignQueryReceipt { query: query.clone(), token: token.get_helper_token() };
-        let (_, receipt) = self.network.call_hedged(Side::Peer, &helpers, request).await?;
+        let (_, receipt) = tokio::select! {
+            result = self.network.call_hedged(Side::Peer, &helpers, request) => result?,
+            refusal = self.view.wait_for_outage() => return Err(refusal),
+        };
         // With an open segment and the leader's share, a receipt would list an upload that the leader has not checked.
         if receipt.value != create_query_receipt(&query, device) {
             return Err(Failure::new(ErrorCode::Unavailable, "the helper's receipt does not match the query"));
