@@ -30,7 +30,7 @@ pub enum UpdateKind {
     ForgedRareRow,
     /// All phones make the same change to one row in every round, and it exceeds 8 bits.
     PopularRow,
-    /// One lane of a random row wraps once at 8 bits. With `has_hits`, every lane of that row does in one upload of 20.
+    /// One lane of a random row wraps once at 8 bits. With `has_hits`, every lane of another row does too, half of the time.
     RareWrap {
         has_hits: bool,
     },
@@ -88,9 +88,11 @@ impl UpdateKind {
                 _ = rows.insert(0, std::array::from_fn(|lane| if lane + 1 < LANE_COUNT { 200 } else { 0 }))
             }
             Self::RareWrap { has_hits } => {
-                let mut row = [0; LANE_COUNT];
-                row[..if has_hits && rand::random_bool(0.05) { COUNT_LANE } else { 1 }].fill(sign * 150);
-                rows.insert(rand::random_range(0..catalog_rows), set_counts(row));
+                let is_hit = has_hits && get_time().as_secs() % 16 >= 8;
+                for lane_count in [1].into_iter().chain(is_hit.then_some(COUNT_LANE)) {
+                    let row = std::array::from_fn(|lane| if lane < lane_count { sign * 150 } else { 0 });
+                    rows.insert(rand::random_range(0..catalog_rows), set_counts(row));
+                }
             }
             Self::SuddenHit => {
                 _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, set_counts([100; LANE_COUNT]))
