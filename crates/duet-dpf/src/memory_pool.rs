@@ -79,7 +79,7 @@ impl MemoryPool {
 
     /// Returns the size of the smallest buffer that covers all rows.
     fn count_min_bytes(&self) -> usize {
-        self.row_count * Width::Bits8.get_total_bytes()
+        self.row_count * Width::Bits4.get_total_bytes()
     }
 
     fn lock_mappings(&self) -> MutexGuard<'_, Vec<MmapMut>> {

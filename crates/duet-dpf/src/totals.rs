@@ -7,6 +7,7 @@
 use std::sync::LazyLock;
 
 use crate::error::check_length;
+use crate::lane_pairs::{PAIR_COUNT, lift_pairs, reduce_pairs};
 use crate::prg::{context, derive_bytes};
 use crate::{EMBEDDING_LANE_COUNT, Error, LANE_COUNT, Row};
 
@@ -25,31 +26,23 @@ pub(crate) static CHECKSUM_WEIGHTS: LazyLock<[u64; LANE_COUNT]> = LazyLock::new(
 ///
 /// Lane 67 is evaluated only at 32 bits. At the other widths its field is zero, so the checksum fails unless the lane is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[expect(missing_docs, reason = "each variant names its number of bits")]
 pub enum Width {
-    Bits8 = 1,
-    Bits16 = 2,
-    Bits32 = 4,
+    /// One byte for each pair of lanes `j` and `j + 32`: their sum with the weights 1 and 12. It determines a pair of equal
+    /// parity whose Euclidean norm is up to 11, and so any sum of up to 9 rows of signs.
+    Bits4 = 4,
+    /// One byte for each lane.
+    Bits8 = 8,
+    /// Two bytes for each lane.
+    Bits16 = 16,
+    /// Whole lanes.
+    Bits32 = 32,
 }
 
 impl Width {
     /// All widths, narrowest first.
-    pub const ALL: [Self; 3] = [Self::Bits8, Self::Bits16, Self::Bits32];
+    pub const ALL: [Self; 4] = [Self::Bits4, Self::Bits8, Self::Bits16, Self::Bits32];
 
-    /// Returns the narrowest width at which `lanes` do not wrap.
-    pub fn find_narrowest(lanes: &Row) -> Self {
-        let (embedding, scalars) = lanes.split_at(EMBEDDING_LANE_COUNT);
-        let count_bytes = |lanes: &[i32]| {
-            let magnitudes = lanes.iter().fold(0, |magnitudes, lane| magnitudes | (lane ^ (lane >> 31)));
-            (i32::BITS + 1 - magnitudes.leading_zeros()).div_ceil(8) as usize
-        };
-        let (lane_bytes, scalar_bytes) = (count_bytes(embedding), count_bytes(scalars));
-        let scalar_bytes = if lanes[LAST_LANE] == 0 { scalar_bytes } else { size_of::<i32>() };
-        let fits = |width: &Self| lane_bytes <= width.get_lane_bytes() && scalar_bytes <= width.get_scalar_bytes();
-        Self::ALL.into_iter().find(fits).expect("every lane fits in 32 bits")
-    }
-
-    /// Returns the size of one row's encoded total: 80, 144 or 280 bytes.
+    /// Returns the size of one row's encoded total: 48, 80, 144 or 280 bytes.
     pub const fn get_total_bytes(self) -> usize {
         let [checksum_bytes, scalar_bytes, embedding_bytes] = self.get_field_bytes();
         checksum_bytes + scalar_bytes + embedding_bytes
@@ -57,14 +50,14 @@ impl Width {
 
     /// Returns the sizes of the checksum, of lanes 64 to 67, and of lanes 0 to 63.
     pub(crate) const fn get_field_bytes(self) -> [usize; 3] {
-        [CHECKSUM_BYTES, SCALAR_LANE_COUNT * self.get_scalar_bytes(), EMBEDDING_LANE_COUNT * self.get_lane_bytes()]
+        [CHECKSUM_BYTES, SCALAR_LANE_COUNT * self.get_scalar_bytes(), EMBEDDING_LANE_COUNT * self as usize / 8]
     }
 
-    /// Returns the number of low bits of `lane` that are evaluated.
+    /// Returns the number of low bits of `lane` that are evaluated. A pair of lanes shares them at [`Self::Bits4`].
     pub const fn get_lane_bits(self, lane: usize) -> u32 {
         match (lane, self) {
-            (..EMBEDDING_LANE_COUNT, _) => 8 * self.get_lane_bytes() as u32,
-            (LAST_LANE, Self::Bits8 | Self::Bits16) => 0,
+            (..EMBEDDING_LANE_COUNT, _) => self as u32,
+            (LAST_LANE, Self::Bits4 | Self::Bits8 | Self::Bits16) => 0,
             _ => 8 * self.get_scalar_bytes() as u32,
         }
     }
@@ -77,8 +70,9 @@ impl Width {
         lanes
     }
 
-    const fn get_lane_bytes(self) -> usize {
-        self as usize
+    /// Returns the size of the integers in which lanes 0 to 63 are summed.
+    pub(crate) const fn get_lane_bytes(self) -> usize {
+        (self as usize).div_ceil(8)
     }
 
     const fn get_scalar_bytes(self) -> usize {
@@ -102,7 +96,8 @@ impl RowTotal {
         Self { lanes, checksum: terms.fold(0, u64::wrapping_add) }
     }
 
-    /// Decodes one row of `width`, and lifts each lane to the signed integer of that many bits.
+    /// Decodes one row of `width`, and lifts each lane to the signed integer of that many bits, or each pair to the
+    /// smallest of equal parity.
     ///
     /// # Panics
     /// If `bytes` is not [`Width::get_total_bytes`] long.
@@ -112,7 +107,10 @@ impl RowTotal {
         let (scalars, embedding) = bytes.split_at(SCALAR_LANE_COUNT * width.get_scalar_bytes());
         let mut lanes = [0; LANE_COUNT];
         let (embedding_lanes, scalar_lanes) = lanes.split_at_mut(EMBEDDING_LANE_COUNT);
-        lift_lanes(embedding_lanes, embedding);
+        match width {
+            Width::Bits4 => lift_pairs(embedding_lanes, embedding),
+            _ => lift_lanes(embedding_lanes, embedding),
+        }
         lift_lanes(scalar_lanes, scalars);
         Self { lanes: width.clear_unevaluated_lane(lanes), checksum: u64::from_le_bytes(*checksum) }
     }
@@ -124,6 +122,7 @@ impl RowTotal {
         output.extend(self.checksum.to_le_bytes());
         for (lanes, lane_bytes) in [(scalars, width.get_scalar_bytes()), (embedding, width.get_lane_bytes())] {
             match lane_bytes {
+                1 if width == Width::Bits4 => output.extend(reduce_pairs(lanes)),
                 1 => output.extend(lanes.iter().map(|&lane| lane as u8)),
                 2 => output.extend(lanes.iter().flat_map(|&lane| (lane as u16).to_le_bytes())),
                 _ => output.extend_from_slice(bytemuck::cast_slice(lanes)),
@@ -133,8 +132,10 @@ impl RowTotal {
 
     /// Returns whether the lanes equal those of `other` in the bits that `width` evaluates.
     pub fn is_congruent(&self, other: &Self, width: Width) -> bool {
-        let mut lanes = self.lanes.iter().zip(&other.lanes).enumerate();
+        let first_lane = if width == Width::Bits4 { EMBEDDING_LANE_COUNT } else { 0 };
+        let mut lanes = self.lanes.iter().zip(&other.lanes).enumerate().skip(first_lane);
         lanes.all(|(lane, (left, right))| (left ^ right).trailing_zeros() >= width.get_lane_bits(lane))
+            && (width != Width::Bits4 || reduce_pairs(&self.lanes) == reduce_pairs(&other.lanes))
     }
 
     /// Returns the difference of the checksum and the checksum of the lanes. It is zero unless a lane wrapped, a
@@ -186,6 +187,10 @@ fn combine_rows<const SUBTRACTS: bool>(widths: &[Option<Width>], mut target: &mu
     for width in widths.iter().flatten() {
         combine_lanes!(u64, 1);
         match width {
+            Width::Bits4 => {
+                combine_lanes!(u16, SCALAR_LANE_COUNT);
+                combine_lanes!(u8, PAIR_COUNT);
+            }
             Width::Bits8 => {
                 combine_lanes!(u16, SCALAR_LANE_COUNT);
                 combine_lanes!(u8, EMBEDDING_LANE_COUNT);
@@ -219,13 +224,21 @@ mod tests {
         bytes
     }
 
+    /// Returns the narrowest width at which `lanes` do not wrap.
+    fn find_narrowest(lanes: &Row) -> Width {
+        let total = RowTotal::new(*lanes);
+        Width::ALL.into_iter().find(|&width| RowTotal::decode(width, &encode_total(&total, width)) == total).unwrap()
+    }
+
     #[test]
     fn the_narrowest_width_changes_at_each_signed_limit() {
         let cases = [
+            (32, [-10, 10], Width::Bits4),
+            (0, [-1, 14], Width::Bits8),
             (0, [-128, 127], Width::Bits8),
             (63, [-129, 128], Width::Bits16),
             (0, [-32_768, 32_767], Width::Bits16),
-            (64, [-32_768, 32_767], Width::Bits8),
+            (64, [-32_768, 32_767], Width::Bits4),
             (66, [-32_769, 32_768], Width::Bits32),
             (67, [-1, 1], Width::Bits32),
             (5, [i32::MIN, 32_768], Width::Bits32),
@@ -234,7 +247,7 @@ mod tests {
             for value in values {
                 let mut lanes = [0; LANE_COUNT];
                 lanes[lane] = value;
-                assert_eq!(Width::find_narrowest(&lanes), expected, "lane {lane} is {value}");
+                assert_eq!(find_narrowest(&lanes), expected, "lane {lane} is {value}");
             }
         }
     }
@@ -256,7 +269,7 @@ mod tests {
             combine_totals(&[None, Some(width)], &mut opened, Sign::Plus, share).unwrap();
             combine_totals(&[Some(width), None], &mut opened, Sign::Minus, share).unwrap();
             let opened = RowTotal::decode(width, &opened);
-            let fits = Width::find_narrowest(&total.lanes) <= width;
+            let fits = find_narrowest(&total.lanes) <= width;
             prop_assert_eq!((opened == total, opened.compute_residual() == 0), (fits, fits));
         }
     }

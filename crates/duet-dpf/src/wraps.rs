@@ -1,39 +1,54 @@
-//! Recovers the lanes of a total that wrapped at 8 bits from the residual of its checksum.
+//! Recovers the lanes of a total that wrapped at 4 or 8 bits from the residual of its checksum.
 //!
 //! A lane that has wrapped once is off by 256, towards the opposite sign. The residual is then the sum of a few signed
 //! weights. `docs/totals.md` derives the probability of a wrong result from the two properties that the tests below verify.
+//! At 4 bits, a wrap replaces a pair of lanes by one of the two next larger pairs with the same byte.
 
 use std::cmp::Reverse;
 
+use crate::lane_pairs::{PAIR_COUNT, list_next_pairs};
 use crate::totals::CHECKSUM_WEIGHTS;
-use crate::{EMBEDDING_LANE_COUNT, RowTotal};
+use crate::{EMBEDDING_LANE_COUNT, RowTotal, Width};
 
 const MODULUS: i32 = 1 << u8::BITS;
-/// Element `i` is the number of lanes, largest magnitude first, among which `i + 1` wrapped ones are sought. A lane that has
+/// Element `i` is the number of possible wraps, likeliest first, among which `i + 1` are sought. A lane that has
 /// barely wrapped still has a large magnitude.
 const SEARCHED_LANE_COUNTS: [usize; 4] = [64, 64, 32, 22];
 
+/// What undoes one wrap: the index and the change of two lanes.
+type Correction = [(usize, i32); 2];
+
 impl RowTotal {
-    /// Returns the total that matches the checksum, and differs from this 8-bit one by one wrap in each of up to 4 lanes.
+    /// Returns the total that matches the checksum, and differs by up to 4 wraps from this one, which was decoded at `width`.
+    /// Only 4 and 8 bits have such a correction.
     ///
-    /// The result is certain if at most 4 lanes have wrapped, each once. For any other row there is a wrong result with
-    /// probability up to 2^-41, so the caller must not rely on several results if any row has none.
-    pub fn correct_wraps(&self) -> Option<Self> {
+    /// At 8 bits the result is certain if at most 4 lanes have wrapped, each once. For any other row there is a wrong result
+    /// with probability up to 2^-41, so the caller must not rely on several results if any row has none.
+    pub fn correct_wraps(&self, width: Width) -> Option<Self> {
         let residual = self.compute_residual();
         // The range check tests the low 32 bits of a checksum, so the others alone must not change a row.
-        if !residual.is_multiple_of(MODULUS as u64) || residual as u32 == 0 {
+        if residual as u32 == 0 {
             return None;
         }
-        let mut lanes: [usize; EMBEDDING_LANE_COUNT] = std::array::from_fn(|lane| lane);
-        lanes.sort_by_key(|&lane| Reverse(self.lanes[lane].unsigned_abs()));
-        let get_correction = |lane: usize| if self.lanes[lane] < 0 { MODULUS } else { -MODULUS };
-        let terms = lanes.map(|lane| CHECKSUM_WEIGHTS[lane].wrapping_mul(get_correction(lane) as u64));
+        let corrections: [Correction; EMBEDDING_LANE_COUNT] = match width {
+            Width::Bits4 => {
+                list_next_pairs(&self.lanes).map(|(lane, [lower, upper])| [(lane, lower), (lane + PAIR_COUNT, upper)])
+            }
+            Width::Bits8 if residual.is_multiple_of(MODULUS as u64) => {
+                let mut lanes = std::array::from_fn(|lane| lane);
+                lanes.sort_by_key(|&lane| Reverse(self.lanes[lane].unsigned_abs()));
+                lanes.map(|lane| [(lane, if self.lanes[lane] < 0 { MODULUS } else { -MODULUS }), (lane, 0)])
+            }
+            _ => return None,
+        };
+        let weigh_change = |(lane, change): (usize, i32)| CHECKSUM_WEIGHTS[lane].wrapping_mul(change as u64);
+        let terms = corrections.map(|[first, second]| weigh_change(first).wrapping_add(weigh_change(second)));
         let mask = (1..)
             .zip(SEARCHED_LANE_COUNTS)
             .find_map(|(term_count, lane_count)| find_subset(&terms[..lane_count], term_count, residual))?;
         let mut total = *self;
-        for (_, lane) in lanes.into_iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1) {
-            total.lanes[lane] += get_correction(lane);
+        for (_, correction) in corrections.into_iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1) {
+            correction.into_iter().for_each(|(lane, change)| total.lanes[lane] += change);
         }
         // A memory error during the search must not reach the row.
         (total.compute_residual() == 0).then_some(total)
@@ -54,7 +69,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{LANE_COUNT, Row, Width};
+    use crate::{LANE_COUNT, Row};
 
     fn open_total(lanes: Row) -> RowTotal {
         let mut bytes = Vec::new();
@@ -102,7 +117,7 @@ mod tests {
             let mut lanes = values;
             lanes[LANE_COUNT - 1] = 0;
             wraps.iter().for_each(|(&lane, &(value, is_negative))| lanes[lane] = if is_negative { -value } else { value });
-            let corrected = open_total(lanes).correct_wraps().map(|total| total.lanes);
+            let corrected = open_total(lanes).correct_wraps(Width::Bits8).map(|total| total.lanes);
             prop_assert_eq!(corrected, (wraps.len() <= SEARCHED_LANE_COUNTS.len()).then_some(lanes));
         }
 
@@ -115,13 +130,13 @@ mod tests {
         ) {
             let lanes = std::array::from_fn(|lane| if lane < lane_count { values[lane] >> shift } else { 0 });
             let mut total = open_total(lanes);
-            prop_assert!(total.correct_wraps().is_none_or(|corrected| corrected.lanes == lanes));
+            prop_assert!(total.correct_wraps(Width::Bits8).is_none_or(|corrected| corrected.lanes == lanes));
             match flipped_bit.checked_sub(u64::BITS as usize) {
                 None => total.checksum ^= 1 << flipped_bit,
                 Some(bit @ ..512) => total.lanes[bit / 8] = (total.lanes[bit / 8] as i8 ^ 1 << (bit % 8)).into(),
                 Some(bit) => total.lanes[32 + bit / 16] = (total.lanes[32 + bit / 16] as i16 ^ 1 << (bit % 16)).into(),
             }
-            prop_assert!(total.correct_wraps().is_none());
+            prop_assert!(total.correct_wraps(Width::Bits8).is_none());
         }
     }
 }

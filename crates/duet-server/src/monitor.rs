@@ -292,7 +292,7 @@ impl WorkerMetrics {
 
     pub(crate) fn record_rows(&self, kind: PassKind, widths: &[Option<Width>]) {
         for width in Width::ALL {
-            let labels = [("pass", format!("{kind:?}").to_lowercase()), ("bits", (8 * width as u8).to_string())];
+            let labels = [("pass", format!("{kind:?}").to_lowercase()), ("bits", (width as u8).to_string())];
             let row_count = widths.iter().filter(|other| **other == Some(width)).count();
             self.evaluated_rows.get_or_create(&labels).inc_by(row_count as u64);
         }

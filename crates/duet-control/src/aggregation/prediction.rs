@@ -4,6 +4,7 @@
 //! alike. So the encoding and the scores are a stored format, and both operators must change a threshold in the same release.
 
 use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
+use duet_model::Rule;
 use duet_protocol::Version;
 
 /// A score is 0 for a change whose largest lane is up to 5/8 of a width's limit, and full from 10/8 of it. The largest
@@ -19,6 +20,15 @@ const MAX_AVERAGED_ROUNDS: u8 = 4;
 const MAX_SMALL_CATALOG_ROWS: u32 = 1 << 18;
 /// If one row in this many has recently come near the limit of 8 bits, some other is bound to exceed it.
 const NEAR_LIMIT_RATIO: usize = 8;
+/// The meaning of each code in the annotations.
+const WIDTH_CODES: [Width; 4] = [Width::Bits8, Width::Bits16, Width::Bits32, Width::Bits4];
+/// A row's **power** is the mean square of its change's embedding lanes in these units, which for random signs is their number.
+const POWER_UNITS: u64 = 4;
+/// Element `i` is the largest average power for 4 bits, once `i + 1` changes are known. Fewer than one round in 50 of the
+/// reference workload then has a row beyond correction (`journal/four-bit-rows.md`).
+const MAX_POWERS: [u64; MAX_AVERAGED_ROUNDS as usize] = [3, 4, 5, 6];
+/// Up to this many rows, 4 bits save an upload too little time to risk a further pass.
+const MAX_UNPAIRED_CATALOG_ROWS: u32 = 1 << 16;
 
 /// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the
 /// latest version. A table without history has all zeros.
@@ -30,19 +40,31 @@ pub struct WidthHistory {
     round_count: u8,
     /// The moving averages of the scores against 8 and against 16 bits.
     scores: [u8; 2],
+    /// The number of changes in `power`, up to [`MAX_AVERAGED_ROUNDS`] - 1. It is 0 unless the second score is.
+    power_count: u8,
+    /// The moving average of the power. The annotations hold it in place of the second score.
+    power: u8,
 }
 
 impl WidthHistory {
     /// Decodes the annotations of a serving row.
-    pub fn decode([flags, scores @ ..]: [u8; 3]) -> Self {
-        let get_width = |shift: u8| Width::ALL[usize::from(flags >> shift & 3).min(Width::ALL.len() - 1)];
-        Self { widths: [get_width(0), get_width(2)], round_count: flags >> 4 & 3, scores }
+    pub fn decode([flags, first_score, last_byte]: [u8; 3]) -> Self {
+        let (widths, power_count) = ([0, 2].map(|shift| WIDTH_CODES[usize::from(flags >> shift & 3)]), flags >> 6);
+        let (second_score, power) = if power_count == 0 { (last_byte, 0) } else { (0, last_byte) };
+        Self { widths, round_count: flags >> 4 & 3, scores: [first_score, second_score], power_count, power }
     }
 
     /// Returns the annotations of a serving row.
     pub fn encode(self) -> [u8; 3] {
-        let [current, next] = self.widths.map(|width| (width as u8).trailing_zeros() as u8);
-        [current | next << 2 | self.round_count << 4, self.scores[0], self.scores[1]]
+        let get_code =
+            |width| WIDTH_CODES.iter().position(|other| *other == width).expect("each width has a code") as u8;
+        let flags = get_code(self.widths[0]) | get_code(self.widths[1]) << 2 | self.round_count << 4;
+        [flags | self.power_count << 6, self.scores[0], self.scores[1] | self.power]
+    }
+
+    /// Returns whether rows can have 4 bits, which suit only sums of signs.
+    pub fn allows_4_bits(rule: Rule, catalog_rows: u32) -> bool {
+        rule == Rule::Ranking && catalog_rows > MAX_UNPAIRED_CATALOG_ROWS
     }
 
     /// Returns the widths in rounds N and N + 1, where N is the `version` that records this history.
@@ -56,21 +78,26 @@ impl WidthHistory {
         widths
     }
 
-    /// Returns the history in version N + 1, given the row's `change` in round N.
-    pub fn advance(self, change: &Row) -> Self {
+    /// Returns the history in version N + 1, given the row's `change` in round N and the result of [`Self::allows_4_bits`].
+    pub fn advance(self, change: &Row, allows_4_bits: bool) -> Self {
+        let (embedding, scalars) = change.split_at(EMBEDDING_LANE_COUNT);
         let find_peak = |lanes: &[i32]| u64::from(lanes.iter().fold(0, |peak, lane| lane.unsigned_abs().max(peak)));
-        let peaks = [find_peak(&change[..EMBEDDING_LANE_COUNT]), find_peak(change)];
-        let new_scores = [compute_score(peaks[0], 1 << 7), compute_score(peaks[1], 1 << 15)];
-        let round_count = u64::from(self.round_count) + 1;
-        let scores: [u8; 2] = std::array::from_fn(|index| {
-            ((u64::from(self.scores[index]) * (round_count - 1) + new_scores[index]) / round_count) as u8
-        });
+        let peak = find_peak(embedding);
+        let new_scores = [compute_score(peak, 1 << 7), compute_score(peak.max(find_peak(scalars)), 1 << 15)];
+        let scores = [0, 1].map(|index| update_average(self.scores[index], self.round_count, new_scores[index]));
+        let power = (allows_4_bits && scores == [0; 2])
+            .then(|| update_average(self.power, self.power_count, compute_power(embedding, peak)));
+        let is_narrow = |power| u64::from(power) <= POWER_UNITS * MAX_POWERS[usize::from(self.power_count)];
         let width = match [scores[0] >= THRESHOLDS[0], scores[1] >= THRESHOLDS[1]] {
             [_, true] => Width::Bits32,
             [true, false] => Width::Bits16,
+            [false, false] if power.is_some_and(is_narrow) => Width::Bits4,
             [false, false] => Width::Bits8,
         };
-        Self { widths: [self.widths[1], width], round_count: (round_count as u8).min(MAX_AVERAGED_ROUNDS - 1), scores }
+        let increment_count = |count: u8| (count + 1).min(MAX_AVERAGED_ROUNDS - 1);
+        let (power_count, power) = power.map_or((0, 0), |power| (increment_count(self.power_count), power));
+        let round_count = increment_count(self.round_count);
+        Self { widths: [self.widths[1], width], round_count, scores, power_count, power }
     }
 
     /// Gives all rows of one shard at least 16 bits in their newly predicted round, if that is likely to save a small
@@ -83,6 +110,21 @@ impl WidthHistory {
     }
 }
 
+/// Returns the average of `value` and of `count` values whose average is `average`.
+fn update_average(average: u8, count: u8, value: u64) -> u8 {
+    ((u64::from(average) * u64::from(count) + value) / (u64::from(count) + 1)) as u8
+}
+
+/// Saturates at 255. `peak` is the largest magnitude in `embedding`.
+fn compute_power(embedding: &[i32], peak: u64) -> u64 {
+    let sum_squares = || embedding.iter().map(|&lane| i32::from(lane as i16).pow(2)).sum::<i32>() as u64;
+    match peak {
+        0 => 0,
+        1..128 => (POWER_UNITS * sum_squares() / EMBEDDING_LANE_COUNT as u64).min(FULL_SCORE),
+        _ => FULL_SCORE,
+    }
+}
+
 fn compute_score(peak: u64, limit: u64) -> u64 {
     let (start, end) = (SCORE_RAMP_EIGHTHS.0 * limit / 8, SCORE_RAMP_EIGHTHS.1 * limit / 8);
     (peak.clamp(start, end) - start) * FULL_SCORE / (end - start)
@@ -90,7 +132,7 @@ fn compute_score(peak: u64, limit: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use duet_dpf::Width::{Bits8, Bits16, Bits32};
+    use duet_dpf::Width::{Bits4, Bits8, Bits16, Bits32};
     use duet_dpf::{LANE_COUNT, ServingRow};
 
     use super::*;
@@ -101,7 +143,7 @@ mod tests {
         let predict = |&change: &i32| {
             let mut row = [0; LANE_COUNT];
             row[lane] = change;
-            let next = WidthHistory::decode(history.advance(&row).encode());
+            let next = WidthHistory::decode(history.advance(&row, false).encode());
             assert_eq!(next.widths[0], history.widths[1], "a round's width must not change once it is recorded");
             std::mem::replace(&mut history, next).widths[0]
         };
@@ -118,10 +160,29 @@ mod tests {
     }
 
     #[test]
+    fn a_row_has_4_bits_only_while_its_power_is_low_and_the_rule_allows_them() {
+        let predict = |changes: &[(i32, bool)]| {
+            let advance = |history: &mut WidthHistory, &(change, allows_4_bits): &(i32, bool)| {
+                let next = history.advance(&[change; LANE_COUNT], allows_4_bits);
+                *history = WidthHistory::decode(next.encode());
+                assert_eq!(*history, next);
+                Some(next.widths[1])
+            };
+            Vec::from_iter(changes.iter().scan(WidthHistory::decode([0; 3]), advance))
+        };
+        assert_eq!(predict(&[(0, false), (0, true), (1, true), (1, false)]), [Bits8, Bits4, Bits4, Bits8]);
+        assert_eq!(predict(&[(2, true); 3]), [Bits8, Bits4, Bits4]);
+        assert_eq!(predict(&[(3, true); 5]), [Bits8; 5]);
+        let widths = predict(&[0, 0, 0, 70, 0, 0, 0, 0].map(|change| (change, true)));
+        assert_eq!(widths[2..], [Bits4, Bits8, Bits8, Bits8, Bits8, Bits4]);
+        assert_eq!(predict(&[0, 70_000, 0].map(|change| (change, true))), [Bits4, Bits32, Bits16]);
+    }
+
+    #[test]
     fn a_shard_is_widened_only_in_a_small_catalog_with_many_rows_near_the_limit() {
         for (catalog_rows, row_count, expected) in [(200_000, 8, Bits16), (200_000, 9, Bits8), (2_000_000, 8, Bits8)] {
             let mut histories = vec![WidthHistory::decode([0; 3]); row_count];
-            histories[0] = histories[0].advance(&[i32::MAX; LANE_COUNT]);
+            histories[0] = histories[0].advance(&[i32::MAX; LANE_COUNT], false);
             WidthHistory::widen_shard(&mut histories, catalog_rows);
             assert_eq!([histories[0].widths, histories[1].widths], [[Bits8, Bits32], [Bits8, expected]]);
         }
@@ -133,7 +194,7 @@ mod tests {
         for (flags, expected) in [(0, [Bits16; 2]), (0x10, [Bits16, Bits8]), (0x20, [Bits8; 2]), (0x30, [Bits8; 2])] {
             let version = Version(u64::from(flags >> 4));
             assert_eq!((history.encode(), history.get_widths(version)), ([flags, 0, 0], expected));
-            history = history.advance(&[0; LANE_COUNT]);
+            history = history.advance(&[0; LANE_COUNT], false);
         }
     }
 
@@ -144,7 +205,7 @@ mod tests {
         {
             let (mut history, row) = (WidthHistory::decode([0; 3]), [change; LANE_COUNT]);
             for version in 0..6 {
-                let mut serving_row = ServingRow::new(&row, history.advance(&row).encode());
+                let mut serving_row = ServingRow::new(&row, history.advance(&row, true).encode());
                 if mark_mask >> version & 1 == 1 {
                     serving_row.set_mark(1);
                 }

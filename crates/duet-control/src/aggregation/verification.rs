@@ -92,8 +92,8 @@ impl ShardVerifier {
     pub fn correct_wraps(&self) -> Option<Self> {
         self.next_pass.as_ref().filter(|(kind, _)| *kind == PassKind::Widened)?;
         let correct_row = |(index, row): (usize, &RowState)| {
-            let total = row.latest.filter(|(_, width)| *width == Width::Bits8)?;
-            Some((index, decode_total(&self.totals, total).correct_wraps()?))
+            let total @ (_, width) = row.latest?;
+            Some((index, decode_total(&self.totals, total).correct_wraps(width)?))
         };
         let failed_rows = self.rows.iter().enumerate().filter(|(_, row)| row.verdict == Verdict::Failed);
         let corrections: Vec<_> = failed_rows.map(correct_row).collect::<Option<_>>()?;
@@ -143,7 +143,7 @@ impl ShardVerifier {
         let mut failed_rows = self.rows.iter().filter(|row| row.verdict == Verdict::Failed);
         let is_enough = failed_rows.clone().count() * SPARSE_FAILURE_RATIO > self.rows.len()
             && count_rows(Width::Bits16) >= count_rows(Width::Bits32)
-            && failed_rows.all(|row| get_width(row) == Some(Width::Bits8));
+            && failed_rows.all(|row| matches!(get_width(row), Some(Width::Bits4 | Width::Bits8)));
         if is_enough { Width::Bits16 } else { Width::Bits32 }
     }
 }
@@ -220,6 +220,8 @@ mod tests {
         };
         assert_eq!(correct_shard(&[5, 200, 0, -129], Width::Bits8), Some(vec![5, 200, 0, -129]));
         assert_eq!(correct_shard(&[5, 200, 700], Width::Bits8), None);
+        assert_eq!(correct_shard(&[0, 10, 14, -16], Width::Bits4), Some(vec![0, 10, 14, -16]));
+        assert_eq!(correct_shard(&[14, 1], Width::Bits4), None);
         assert_eq!(correct_shard(&[40_000], Width::Bits16), None);
         assert_eq!(correct_shard(&[5], Width::Bits8), None, "a verified shard needs no correction");
     }

@@ -11,7 +11,7 @@ use duet_protocol::{Round, Version};
 
 const BITS_PER_ROW: usize = 2;
 const ROWS_PER_BYTE: usize = u8::BITS as usize / BITS_PER_ROW;
-/// The meaning of each value of a row's bits.
+/// The meaning of each value of a row's bits, but see [`RowWidths::dense_row_count`].
 const CODES: [Option<Width>; 1 << BITS_PER_ROW] = [None, Some(Width::Bits8), Some(Width::Bits16), Some(Width::Bits32)];
 
 /// Asks for one operator's total of one shard.
@@ -54,12 +54,20 @@ pub struct VersionWidths {
 ///
 /// A further pass has few rows, and is sent to every worker. So each zero byte is followed by the number of its repetitions.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct RowWidths(Arc<[u8]>);
+pub struct RowWidths {
+    bytes: Arc<[u8]>,
+    /// The number of rows if each has a width, and otherwise 0. Among these rows, code 0 stands for 4 bits.
+    dense_row_count: u32,
+}
 
 impl RowWidths {
-    /// Packs `widths`.
+    /// Packs `widths`. If a row is not evaluated, those of 4 bits get 8: only the predicted pass has 4 bits.
     pub fn new(widths: &[Option<Width>]) -> Self {
-        let get_code = |width: &Option<Width>| CODES.partition_point(|other| other < width) as u8;
+        let is_dense = !widths.contains(&None);
+        let get_code = |width: &Option<Width>| match width {
+            Some(Width::Bits4) if is_dense => 0,
+            _ => CODES.partition_point(|other| other < width) as u8,
+        };
         let pack_byte =
             |widths: &[_]| widths.iter().rev().fold(0, |byte, width| byte << BITS_PER_ROW | get_code(width));
         let packed: Vec<u8> = widths.chunks(ROWS_PER_BYTE).map(pack_byte).collect();
@@ -70,12 +78,14 @@ impl RowWidths {
                 _ => bytes.extend_from_slice(run),
             }
         }
-        Self(bytes.into())
+        Self { bytes: bytes.into(), dense_row_count: if is_dense { widths.len() as u32 } else { 0 } }
     }
 
-    /// Joins the widths of consecutive shards, of which all but the last consist of whole tiles.
+    /// Joins the widths of consecutive shards in which each row has one. All shards but the last consist of whole tiles.
     pub fn concatenate<'a>(shards: impl IntoIterator<Item = &'a Self>) -> Self {
-        Self(Vec::from_iter(shards.into_iter().map(|shard| &shard.0[..])).concat().into())
+        let (parts, row_counts): (Vec<_>, Vec<u32>) =
+            shards.into_iter().map(|shard| (&shard.bytes[..], shard.dense_row_count)).unzip();
+        Self { bytes: parts.concat().into(), dense_row_count: row_counts.iter().sum() }
     }
 
     /// Returns the widths of the first `row_count` rows. Rows beyond those that were packed are not evaluated.
@@ -87,22 +97,30 @@ impl RowWidths {
         }
         let mut widths = widths.into_flattened();
         widths.truncate(row_count);
+        for width in widths.iter_mut().take(self.dense_row_count as usize) {
+            *width = width.or(Some(Width::Bits4));
+        }
         widths
     }
 
     /// Returns whether every evaluated row has 32 bits.
     pub fn are_all_32_bits(&self) -> bool {
         self.list_nonzero_bytes().all(|(_, byte)| (byte ^ byte >> 1) & 0b0101_0101 == 0)
+            && self.count_nonzero_codes() == self.count_rows()
     }
 
     /// Returns the number of evaluated rows.
     pub fn count_rows(&self) -> usize {
+        self.count_nonzero_codes().max(self.dense_row_count as usize)
+    }
+
+    fn count_nonzero_codes(&self) -> usize {
         self.list_nonzero_bytes().map(|(_, byte)| ((byte | byte >> 1) & 0b0101_0101).count_ones() as usize).sum()
     }
 
-    /// Returns the packed bytes that have an evaluated row, each with its index.
+    /// Returns the packed bytes that have a nonzero code, each with its index.
     fn list_nonzero_bytes(&self) -> impl Iterator<Item = (usize, u8)> {
-        let (mut bytes, mut byte_count) = (self.0.iter().copied(), 0);
+        let (mut bytes, mut byte_count) = (self.bytes.iter().copied(), 0);
         std::iter::from_fn(move || {
             loop {
                 byte_count += 1;
@@ -134,20 +152,21 @@ mod tests {
             [widths[0], widths[distance]] = [Some(Width::Bits16); 2];
             let packed = RowWidths::new(&widths);
             assert_eq!(packed.unpack(widths.len()), widths);
-            assert!(packed.0.len() <= 12, "distance={distance}");
+            assert!(packed.bytes.len() <= 12, "distance={distance}");
         }
     }
 
     proptest! {
         #[test]
-        fn packed_widths_unpack_to_the_same(widths in prop::collection::vec(prop::sample::select(&CODES), 0..50)) {
+        fn packed_widths_unpack_to_the_same(codes in prop::collection::vec(prop::sample::select(&CODES), 0..50), is_dense: bool) {
+            let widths = Vec::from_iter(codes.iter().map(|code| code.or(is_dense.then_some(Width::Bits4))));
             let packed = RowWidths::new(&widths);
             prop_assert_eq!(packed.count_rows(), widths.iter().flatten().count());
             prop_assert_eq!(packed.are_all_32_bits(), widths.iter().flatten().all(|width| *width == Width::Bits32));
             prop_assert_eq!(packed.unpack(widths.len() + 5), [&widths[..], &[None; 5]].concat());
             prop_assert_eq!(packed.unpack(widths.len() / 2), &widths[..widths.len() / 2]);
             let shards = Vec::from_iter(widths.chunks(2 * ROWS_PER_BYTE).map(RowWidths::new));
-            prop_assert_eq!(RowWidths::concatenate(&shards).unpack(widths.len()), widths);
+            prop_assert!(!is_dense || RowWidths::concatenate(&shards).unpack(widths.len()) == widths);
         }
     }
 }

@@ -36,8 +36,12 @@ pub struct Report {
     /// The first pass of a round, which includes both checks. 6.5% of the rows have 16 bits, 0.1% have 32, and the others
     /// have 8. One row in 64 is checked publicly, beside the secret sample. Every pass has batches of `batch_size` keys.
     pub update_ns_per_row: f64,
+    /// The same without a range check, as under an app's own rule.
+    pub update_unchecked_ns_per_row: f64,
     /// The same, with every row checked in all lanes.
     pub update_all_checked_ns_per_row: f64,
+    /// The first pass, with every row at 4 bits, which most rows have under the ranking rule.
+    pub update_4_bit_ns_per_row: f64,
     /// The first pass, with every row at 8 bits.
     pub update_8_bit_ns_per_row: f64,
     /// The first pass, with every row at 16 bits.
@@ -84,13 +88,16 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         |_| Benchmark { evaluator: &evaluator, phones: Vec::new(), block_samples_ns: RefCell::default() };
     let mut benchmarks: Vec<_> = (0..thread_count.get()).map(create_benchmark).collect();
     let keygen_ns = measure_median(&mut benchmarks, Benchmark::generate_phones)?;
-    let checked_rows = &choose_typical_checked_rows(row_count);
-    let mut measure_pass = |choose_width: &dyn Fn(usize) -> Option<Width>, checked_rows: &CheckedRows| {
+    let checked_rows = choose_typical_checked_rows(row_count);
+    let checked_rows = Some(&checked_rows);
+    let mut measure_pass = |choose_width: &dyn Fn(usize) -> Option<Width>, checked_rows: Option<&CheckedRows>| {
         let layout = Arc::new(evaluator.create_layout((0..row_count as usize).map(choose_width).collect()));
         measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout, checked_rows))
     };
     let update_ns_per_row = measure_pass(&choose_typical_width, checked_rows)?;
-    let update_all_checked_ns_per_row = measure_pass(&choose_typical_width, &CheckedRows::All)?;
+    let update_all_checked_ns_per_row = measure_pass(&choose_typical_width, Some(&CheckedRows::All))?;
+    let update_unchecked_ns_per_row = measure_pass(&choose_typical_width, None)?;
+    let update_4_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits4), checked_rows)?;
     let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8), checked_rows)?;
     let update_16_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits16), checked_rows)?;
     let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32), checked_rows)?;
@@ -101,7 +108,9 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());
     Ok(Report {
         update_ns_per_row,
+        update_unchecked_ns_per_row,
         update_all_checked_ns_per_row,
+        update_4_bit_ns_per_row,
         update_8_bit_ns_per_row,
         update_16_bit_ns_per_row,
         update_32_bit_ns_per_row,

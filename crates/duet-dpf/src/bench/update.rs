@@ -35,8 +35,9 @@ pub(super) fn choose_sparse_width(row: usize) -> Option<Width> {
 }
 
 impl Benchmark<'_> {
-    /// Times a first pass if `layout` selects every row, and a further pass otherwise.
-    pub(super) fn measure_pass(&self, layout: &Arc<Layout>, checked_rows: &CheckedRows) -> Samples {
+    /// Times a first pass if `layout` selects every row, and a further pass otherwise. Without `checked_rows` it has no
+    /// range check.
+    pub(super) fn measure_pass(&self, layout: &Arc<Layout>, checked_rows: Option<&CheckedRows>) -> Samples {
         let range_challenge = self.create_range_challenge(checked_rows);
         let is_first_pass = !layout.get_widths().contains(&None);
         let challenge = is_first_pass.then(|| self.evaluator.prepare_challenge(&rand::random()));
@@ -66,7 +67,7 @@ impl Benchmark<'_> {
         Ok(samples)
     }
 
-    pub(super) fn measure_checks(&self, checked_rows: &CheckedRows) -> Samples {
+    pub(super) fn measure_checks(&self, checked_rows: Option<&CheckedRows>) -> Samples {
         let range_challenge = self.create_range_challenge(checked_rows);
         let challenge = self.evaluator.prepare_challenge(&rand::random());
         // The first call builds a table.
@@ -80,8 +81,9 @@ impl Benchmark<'_> {
         Ok(samples)
     }
 
-    fn create_range_challenge(&self, checked_rows: &CheckedRows) -> RangeChallenge {
-        RangeChallenge::new(self.evaluator.catalog(), &rand::random(), Some(LIMITS), checked_rows)
+    fn create_range_challenge(&self, checked_rows: Option<&CheckedRows>) -> RangeChallenge {
+        let (limits, checked_rows) = (checked_rows.and(Some(LIMITS)), checked_rows.unwrap_or(&CheckedRows::All));
+        RangeChallenge::new(self.evaluator.catalog(), &rand::random(), limits, checked_rows)
     }
 
     /// Times the decoding of a batch and `evaluate` for each party, and half of the messages of the checks that it starts.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use crate::kernels::{Chunk, GroupFormat, Location, MAX_SUBTREE_LEAVES, SubtreePlanner, TILE_LEAVES, pad_entries};
 use crate::memory_checksum::{sum_parts, sum_words};
 use crate::memory_pool::MemoryPool;
+use crate::prg::BLOCK_BYTES;
 use crate::slots::Candidates;
-use crate::update::{HEAD_BLOCK, PLANE_BLOCKS};
+use crate::update::HEAD_BLOCK;
 use crate::{Catalog, Error, TILE_ROWS, Width, count_total_bytes};
 
 /// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
@@ -131,7 +132,8 @@ struct ChunkBuilder<'a> {
 impl ChunkBuilder<'_> {
     /// Plans the expansion of the sorted `leaves` and of their ancestors.
     fn build_chunk(&mut self, leaves: &[u32]) -> Chunk {
-        let (leaf_entries, mut entries_by_width) = (self.planner.list_leaf_entries(leaves), [const { Vec::new() }; 3]);
+        let (leaf_entries, mut entries_by_width) =
+            (self.planner.list_leaf_entries(leaves), Width::ALL.map(|_| Vec::new()));
         let mut indices = vec![0; leaves.len()];
         for (width, entries) in Width::ALL.into_iter().zip(&mut entries_by_width) {
             let mut count = 0;
@@ -147,8 +149,8 @@ impl ChunkBuilder<'_> {
             }
             *entries = pad_entries(indices[..count].iter().map(|&index| leaf_entries[index]).collect(), TILE_LEAVES);
         }
-        let pair_masks =
-            Width::ALL.map(|width| ((1 << (width as usize * PLANE_BLOCKS / 2)) - 1) | 1 << (HEAD_BLOCK / 2));
+        let pair_masks = Width::ALL
+            .map(|width| ((1 << (width.get_field_bytes()[2] / (2 * BLOCK_BYTES))) - 1) | 1 << (HEAD_BLOCK / 2));
         let subtree = self.planner.plan_subtree(leaves, entries_by_width.iter().zip(pair_masks));
         let (first_leaf, leaf_count) = (leaves[0] as usize, leaves.len());
         let chunk = Chunk { first_leaf, subtree, leaves: entries_by_width, leaf_count, checksum: 0 };

@@ -27,8 +27,11 @@ fn keys_reconstruct_the_requested_rows_at_each_width() {
         for (case, rows) in fixture.list_row_sets().into_iter().enumerate() {
             let (shares, expected) = fixture.generate_update(&rows);
             let keys = PARTIES.map(|party| fixture.decode_update(party, &shares));
-            let widths =
-                if case < 3 { vec![Some(Width::ALL[case]); fixture.row_count] } else { fixture.sample_widths(1.0) };
+            let widths = if case < Width::ALL.len() {
+                vec![Some(Width::ALL[case]); fixture.row_count]
+            } else {
+                fixture.sample_widths(1.0)
+            };
             assert!(
                 open_totals(&evaluator, &widths, &keys) == encode_totals(&widths, &expected),
                 "row_count={row_count}"
@@ -80,6 +83,7 @@ fn backends_match_the_reference_for_each_selection() {
         select_rows(|row| row == 0, Width::Bits8).collect(),
         select_rows(|row| row == 70_000, Width::Bits32).collect(),
         select_rows(|row| row < 1025, Width::Bits32).collect(),
+        select_rows(|row| row % 3 == 0, Width::Bits4).collect(),
         select_rows(|row| row != 5, Width::Bits8).collect(),
         select_rows(|row| row < 2049, Width::Bits16).collect(),
         fixture.sample_widths(0.001),

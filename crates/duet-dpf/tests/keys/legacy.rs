@@ -82,7 +82,9 @@ fn the_version_2_vectors_give_their_committed_results() {
 #[test]
 fn keys_of_versions_2_and_3_share_a_pass_on_every_backend() {
     let mut fixture = Fixture::new(2100);
-    let widths = fixture.sample_widths(0.9);
+    // Only the ranking rule has 4 bits, and no round under it holds a key of version 2.
+    let widths =
+        Vec::from_iter(fixture.sample_widths(0.9).iter().map(|width| width.map(|width| width.max(Width::Bits8))));
     let (mut keys, mut expected) = (Vec::new(), vec![0; count_total_bytes(&widths)]);
     for (version, party) in [2, 3, 3, 2, 3, 2, 2].into_iter().zip(PARTIES.repeat(4)) {
         let mut shares = fixture.generate_random_update();

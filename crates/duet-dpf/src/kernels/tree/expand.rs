@@ -1,4 +1,4 @@
-//! The step that all levels and all widths share: expand a few nodes to 8 to 10 vectors, and apply the selected words.
+//! The step that all levels and all widths share: expand a few nodes to 6 to 10 vectors, and apply the selected words.
 
 use std::mem::MaybeUninit;
 
@@ -10,7 +10,7 @@ use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
 use crate::update::{GRAPH_COUNT, LEAF_BLOCKS};
 
-/// The fewest vectors that are encrypted together: the latency of an AES round times the number of AES units.
+/// The vectors that are encrypted together in most steps: the latency of an AES round times the number of AES units.
 pub(crate) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;
@@ -79,7 +79,7 @@ pub(crate) struct Source<'a, V> {
 /// Repeats `$body` for each of `$count` outputs.
 macro_rules! for_each_output {
     ($output:ident < $count:ident, $body:block) => {
-        const { assert!(GROUP_VECTORS <= $count && $count <= 10) };
+        const { assert!($count <= 10) };
         unroll!($output in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] { if $output < $count $body });
     };
 }

@@ -28,6 +28,7 @@ pub(super) fn add_leaves<V: Vector>(
         let (tiles, prefetcher) =
             (totals.split_off_mut(..vector_count).expect("totals fits the chunk"), &mut prefetcher);
         match width {
+            Width::Bits4 => run_step!(V, add_tiles(source, Width::Bits4, entries, tiles, prefetcher, activities)),
             Width::Bits8 => run_step!(V, add_tiles(source, Width::Bits8, entries, tiles, prefetcher, activities)),
             Width::Bits16 => run_step!(V, add_tiles(source, Width::Bits16, entries, tiles, prefetcher, activities)),
             Width::Bits32 => run_step!(V, add_tiles(source, Width::Bits32, entries, tiles, prefetcher, activities)),
@@ -80,13 +81,22 @@ fn add_embeddings<V: Vector>(
     const { assert!(PLANE_BLOCKS == 4 && BLOCK_BYTES == 16) };
     let step_vectors = GROUP_VECTORS / V::WIDTH;
     match width {
+        Width::Bits4 => {
+            for index in 0..TILE_LEAVES / 2 {
+                prefetcher.prefetch_step();
+                let [a, b, first_head, c, d, second_head] =
+                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, HEAD_BLOCK]);
+                (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
+                add_skewed_shares::<V, 1, _>([a, b, c, d], &mut totals[index * step_vectors / 2..]);
+            }
+        }
         Width::Bits8 => {
             for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, c, d, first_head, e, f, g, h, second_head] =
                     source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, 2, 3, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
-                add_skewed_shares::<V, 1>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
+                add_skewed_shares::<V, 1, _>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
         }
         Width::Bits16 => {
@@ -95,7 +105,7 @@ fn add_embeddings<V: Vector>(
                 let planes: [V; 9] =
                     source.expand_leaves(std::array::from_ref(&entries[index]), [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];
-                add_skewed_shares::<V, 2>(
+                add_skewed_shares::<V, 2, _>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
                     &mut totals[index * step_vectors..],
                 );
@@ -111,7 +121,7 @@ fn add_embeddings<V: Vector>(
                 unroll!(part in [0, 1] {
                     let ([a, c], [b, d]) = (halves[0][2 * part], halves[1][2 * part]);
                     let ([e, g], [f, h]) = (halves[0][2 * part + 1], halves[1][2 * part + 1]);
-                    add_skewed_shares::<V, 4>([a, b, c, d, e, f, g, h], &mut totals[(2 * index + part) * step_vectors..]);
+                    add_skewed_shares::<V, 4, _>([a, b, c, d, e, f, g, h], &mut totals[(2 * index + part) * step_vectors..]);
                 });
             }
         }
@@ -187,12 +197,13 @@ fn join_integers<V: Vector, const BYTES: usize>(low: &[V], high: &[V]) -> [V; GR
     integers
 }
 
-/// Adds 8 blocks of each key of the group to `totals`, in integers of `BYTES` bytes. `shares[i]` has block `i ^ k % 2` of
+/// Adds 4 or 8 blocks of each key of the group to `totals`, in integers of `BYTES` bytes. `shares[i]` has block `i ^ k % 2` of
 /// key `k`, so that one shuffle sums two vectors over neighboring keys.
 #[inline(always)]
-fn add_skewed_shares<V: Vector, const BYTES: usize>(shares: [V; GROUP_VECTORS], totals: &mut [V]) {
-    let totals = &mut totals[..GROUP_VECTORS / V::WIDTH];
-    unroll!(index in [0, 4] {
+fn add_skewed_shares<V: Vector, const BYTES: usize, const COUNT: usize>(shares: [V; COUNT], totals: &mut [V]) {
+    let totals = &mut totals[..COUNT / V::WIDTH];
+    for line in 0..COUNT / 4 {
+        let index = 4 * line;
         let [a, b, c, d] = [shares[index], shares[index + 1], shares[index + 2], shares[index + 3]];
         let mut sums = [a, b, c, d];
         if V::WIDTH > 1 {
@@ -206,7 +217,7 @@ fn add_skewed_shares<V: Vector, const BYTES: usize>(shares: [V; GROUP_VECTORS], 
             let total = &mut totals[index / V::WIDTH + offset];
             *total = total.add_integers::<BYTES>(sums[offset]);
         }
-    });
+    }
 }
 
 /// Sums each of `shares` over the keys of the group, in integers of `BYTES` bytes, and adds it to one block of `totals`.

@@ -23,7 +23,7 @@ pub(crate) struct Chunk {
     pub(crate) first_leaf: usize,
     pub(crate) subtree: Subtree,
     /// The leaves of each of [`Width::ALL`].
-    pub(crate) leaves: [Vec<Entry>; 3],
+    pub(crate) leaves: [Vec<Entry>; Width::ALL.len()],
     /// Without the padding.
     pub(crate) leaf_count: usize,
     /// The result of [`Self::compute_checksum`] when the chunk was planned.

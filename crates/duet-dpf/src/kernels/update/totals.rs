@@ -42,7 +42,7 @@ impl Location {
     /// Returns the byte range of block `block` of the encoding of lanes 0 to 63.
     #[inline(always)]
     pub(crate) fn locate_embedding_block(self, width: Width, block: usize) -> Range<usize> {
-        let (plane_block, part) = (block / width as usize, block % width as usize);
+        let (plane_block, part) = (block / width.get_lane_bytes(), block % width.get_lane_bytes());
         let start = self.locate_fields(width)[2].start + (part * PLANE_BLOCKS + plane_block) * BLOCK_BYTES;
         start..start + BLOCK_BYTES
     }
@@ -86,6 +86,7 @@ impl Kernel for ReadTotals<'_> {
             }
             // With a constant width, the copies have constant sizes.
             match width {
+                Width::Bits4 => append_total(self.memory, Width::Bits4, location, self.output),
                 Width::Bits8 => append_total(self.memory, Width::Bits8, location, self.output),
                 Width::Bits16 => append_total(self.memory, Width::Bits16, location, self.output),
                 Width::Bits32 => append_total(self.memory, Width::Bits32, location, self.output),

@@ -33,6 +33,7 @@ struct ShardInputs {
     round: Round,
     upload_count: u32,
     guard: Option<Guard>,
+    allows_4_bits: bool,
     first_row: u32,
     base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
@@ -243,6 +244,8 @@ impl Builder {
             round,
             upload_count: base.upload_count,
             guard: Guard::from_settings(&settings, options),
+            // A round without uploads says nothing about the next ones.
+            allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(rule, catalog_rows),
             first_row: range.start,
             base_bytes: bytes,
             updates: Vec::new(),
@@ -262,7 +265,7 @@ impl Builder {
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, guard, first_row, base_bytes, updates }: ShardInputs,
+        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, base_bytes, updates }: ShardInputs,
         ShardHistory { mut widths, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> (Vec<(BlobId, Payload)>, Fingerprint) {
@@ -287,7 +290,7 @@ impl Builder {
             }
             fingerprint.add_change(offset, &change);
             *row = std::array::from_fn(|lane| row[lane].wrapping_add(change[lane]));
-            *history = history.advance(&change);
+            *history = history.advance(&change, allows_4_bits);
         }
         WidthHistory::widen_shard(&mut widths, self.identity.deployment.get_parameters().catalog_rows);
         let mut serving_rows: Vec<_> =
