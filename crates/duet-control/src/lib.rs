@@ -42,7 +42,7 @@ pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition,
 pub use ledger_record::LedgerRecord;
 pub use messages::{
     Admission, BaseShard, EndpointState, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task,
-    WorkerCommand, WorkerLoad, may_use_reserve,
+    Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
 };
 pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;

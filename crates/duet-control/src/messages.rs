@@ -120,6 +120,15 @@ pub enum Event {
     Aggregation(AggregationEvent),
     /// The task has ended. If it succeeded, [`Event::Stored`] came first.
     TaskEnded(Task),
+    /// The worker has added further uploads to a part of a further pass.
+    PartAdvanced {
+        /// The number of those uploads.
+        upload_count: u64,
+        /// The rate at which it has loaded and evaluated them.
+        uploads_per_second: u64,
+    },
+    /// The worker's reads from other workers of its operator since its last such event.
+    Transfers(Vec<Transfer>),
     /// The worker has observed a fault in this worker of its operator, which may be itself.
     Fault(WorkerId, Fault),
     /// Other workers have outvoted this worker of the operator in the check of one upload, or a key has changed in its memory.
@@ -132,6 +141,19 @@ pub enum Event {
     Released(Release),
     /// The worker's release record of this round would survive a loss of power.
     ReleaseRecorded(Round),
+}
+
+/// The accumulators and blobs that one worker has read from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    /// The worker that has them.
+    pub source: WorkerId,
+    /// The bytes that have arrived.
+    pub byte_count: u64,
+    /// The highest rate, if enough bytes have arrived to measure one.
+    pub bytes_per_second: Option<u64>,
+    /// Whether a read is in progress, and it or the one before has taken long.
+    pub is_slow: bool,
 }
 
 /// An instruction to a worker.

@@ -51,6 +51,8 @@ struct Cordon {
     inherited_duration: Duration,
     /// When the worker last passed a probe.
     probe_time: Option<Duration>,
+    /// When it last missed a lease.
+    miss_time: Option<Duration>,
 }
 
 impl FailureDetector {
@@ -99,10 +101,15 @@ impl FailureDetector {
             Some((last_duration, _)) => TIMING.max_cordon_duration.min(2 * *last_duration),
             None => TIMING.min_cordon_duration,
         };
-        self.cordons.insert(
-            id,
-            Cordon { fault, start_time: now, min_duration, inherited_duration: Duration::ZERO, probe_time: None },
-        );
+        let (inherited_duration, probe_time, miss_time) = (Duration::ZERO, None, None);
+        self.cordons
+            .insert(id, Cordon { fault, start_time: now, min_duration, inherited_duration, probe_time, miss_time });
+    }
+
+    /// Cordons the worker `id` for its missed leases. No cordon ends while the latest miss is recent.
+    pub fn record_missed_lease(&mut self, now: Duration, id: WorkerId) {
+        self.start_cordon(now, id, Fault::SlowEvaluation);
+        self.cordons.entry(id).and_modify(|cordon| cordon.miss_time = Some(now));
     }
 
     /// Takes over what an earlier primary knew of the worker `id`: the `fault` for which it is cordoned, and the `period`
@@ -232,7 +239,9 @@ impl FailureDetector {
     pub(crate) fn list_recovered(&self, now: Duration) -> BTreeSet<WorkerId> {
         let current_evidence = self.evidence.keys().filter(|(_, fault)| !is_about_work(*fault));
         let faulty_workers = BTreeSet::from_iter(current_evidence.map(|(id, _)| *id));
-        let has_passed = |cordon: &Cordon| cordon.probe_time.is_some_and(|time| now < time + TIMING.evidence_lifetime);
+        let is_recent = |time: Duration| now < time + TIMING.evidence_lifetime;
+        let has_passed =
+            |cordon: &Cordon| cordon.probe_time.is_some_and(is_recent) && !cordon.miss_time.is_some_and(is_recent);
         self.cordons
             .iter()
             .filter(|(id, cordon)| has_passed(cordon) && !faulty_workers.contains(id))

@@ -10,6 +10,7 @@ use duet_protocol::{Round, Secret, Version};
 use super::build::Build;
 use super::claims::Claims;
 use super::evaluation::Evaluation;
+use super::leases::Work;
 use super::membership::Membership;
 use super::mismatch::Mismatches;
 use super::passes::Passes;
@@ -64,6 +65,7 @@ impl Aggregation {
         }
         (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
         self.incident_times.clear();
+        membership.leases.start_round(&membership.workers.keys().copied().collect());
         self.finished_timeline = self.timeline.get_start_time().map(|_| std::mem::take(&mut self.timeline));
         let previous_build = std::mem::replace(&mut self.build, Build::new(version));
         self.build.update_bases(chain);
@@ -79,6 +81,11 @@ impl Aggregation {
         membership: &mut Membership,
     ) -> Vec<WorkerId> {
         match event {
+            AggregationEvent::PartEnded(..) => membership.leases.renew_lease(now, Work::Part, worker),
+            AggregationEvent::Built(..) => membership.leases.renew_lease(now, Work::Build, worker),
+            _ => {}
+        }
+        match event {
             AggregationEvent::Claimed(segment, upload_count) => {
                 self.claims.insert_claim(now, worker, segment, upload_count)
             }
@@ -92,7 +99,7 @@ impl Aggregation {
                 self.evaluation.remove_accumulators(now, worker, round..=round, membership);
             }
             AggregationEvent::SubtractionPending(round) => self.evaluation.start_subtraction(worker, round),
-            AggregationEvent::SubtractionEnded(round) => self.evaluation.end_subtraction(now, worker, round),
+            AggregationEvent::SubtractionEnded(round) => self.evaluation.end_subtraction(worker, round),
             AggregationEvent::TotalRequested(query) => {
                 self.passes.handle_request(now, query);
                 if self.passes.has_requests() {
@@ -121,6 +128,7 @@ impl Aggregation {
     pub(super) fn remove_worker(&mut self, now: Duration, worker: WorkerId, membership: &mut Membership) {
         self.evaluation.remove_accumulators(now, worker, .., membership);
         self.passes.remove_worker(worker);
+        membership.leases.end_leases(worker);
     }
 
     /// Assigns batches, advances the passes of the next version's round if that is sealed and precedes

@@ -14,7 +14,7 @@ use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::{GramSums, Rule};
 use duet_protocol::{UpdateOrigin, Version};
 
-use super::deadline::{IDLE_WORKER_TIMEOUT, PeerDeadline};
+use super::leases::{SLACK, Work, count_late_workers};
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::aggregation::Verification;
@@ -30,9 +30,6 @@ pub(super) struct Build {
     version: Version,
     /// The number of attempts at each shard, and the time of the last.
     attempts: BTreeMap<u32, (u32, Duration)>,
-    /// When each unbuilt shard's last attempt started, or last waited for a pass.
-    start_times: BTreeMap<u32, Duration>,
-    deadline: PeerDeadline,
     /// The inputs of each shard, once the round is sealed. Version 0 has none.
     bases: Vec<BaseShard>,
     builders: BTreeMap<ShardBuild, BTreeSet<WorkerId>>,
@@ -47,8 +44,6 @@ impl Build {
         Self {
             version,
             attempts: BTreeMap::new(),
-            start_times: BTreeMap::new(),
-            deadline: PeerDeadline::default(),
             bases: Vec::new(),
             builders: BTreeMap::new(),
             corrected_builds: Some(BTreeSet::new()),
@@ -156,8 +151,8 @@ impl Build {
         (0..shard_count).filter(|index| !builds.contains_key(index)).collect()
     }
 
-    /// Starts each of `unbuilt_shards` unless it is in progress and not late. `waiting_shards` wait for a pass, so they are
-    /// not late.
+    /// Starts each of `unbuilt_shards` unless it is in progress. One whose workers have all missed their leases also starts on
+    /// an idle worker. `waiting_shards` wait for a further pass, so they are not late.
     pub(super) fn start_tasks(
         &mut self,
         now: Duration,
@@ -165,40 +160,56 @@ impl Build {
         (unbuilt_shards, waiting_shards): (&BTreeSet<u32>, &BTreeSet<u32>),
         membership: &mut Membership,
     ) {
-        for (_, start_time) in self.start_times.extract_if(.., |index, _| !unbuilt_shards.contains(index)) {
-            self.deadline.record_duration(now - start_time);
+        let mut running = BTreeMap::<u32, Vec<WorkerId>>::new();
+        for (&id, worker) in &membership.workers {
+            for task in &worker.tasks {
+                if let Task::Build { index, .. } = *task
+                    && unbuilt_shards.contains(&index)
+                    && *task == self.create_task(index)
+                {
+                    running.entry(index).or_default().push(id);
+                }
+            }
         }
-        self.start_times.extend(waiting_shards.intersection(unbuilt_shards).map(|index| (*index, now)));
-        let shard_count = chain.get_deployment().get_parameters().get_shard_count();
-        let time_limit = self.deadline.get_time_limit(shard_count as usize);
+        let has_totals = !membership.leases.is_awaited(Work::Evaluation);
+        let awaited = running.iter().filter(|(index, _)| has_totals && !waiting_shards.contains(index));
+        let holders = awaited.flat_map(|(_, workers)| workers).copied().collect();
+        membership.leases.set_holders(now, Work::Build, &holders);
+        let expired = membership.leases.list_expired(now, Work::Build, |_, wait| wait.unwrap_or(SLACK));
+        // An idle worker takes at most as many repetitions as it has had shards.
+        let (directory, shard_count) =
+            (membership.directory.clone(), chain.get_deployment().get_parameters().get_shard_count());
+        let idle_workers = membership.list_active_ids().into_iter().filter(|id| !holders.contains(id));
+        let slot_count = shard_count.div_ceil(directory.members.len().max(1) as u32);
+        let mut free_slots = BTreeMap::from_iter(idle_workers.map(|id| (id, slot_count)));
         let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
-        let in_progress = membership.list_tasks();
         for &index in unbuilt_shards {
-            let base = self.bases.get(index as usize).copied();
-            let task = Task::Build { version: self.version, index, base };
-            let (attempt, previous_time) =
-                self.attempts.get(&index).map_or((0, None), |&(count, time)| (count, Some(time)));
-            let is_late = self
-                .start_times
-                .get(&index)
-                .is_some_and(|time| now - *time >= time_limit.unwrap_or(IDLE_WORKER_TIMEOUT));
-            if in_progress.contains(&task) && !is_late || previous_time.is_some_and(|time| now < time + retry_delay) {
+            let workers = running.get(&index).map_or(&[][..], Vec::as_slice);
+            let is_late = count_late_workers(&expired, workers, 1) == workers.len() && !waiting_shards.contains(&index);
+            let (attempt, due_time) =
+                self.attempts.get(&index).map_or((0, now), |&(count, time)| (count, time + retry_delay));
+            if now < due_time || !workers.is_empty() && (!is_late || free_slots.is_empty()) {
                 continue;
             }
-            let Some(owner) = membership.directory.get_shard_owner(index, attempt).map(|member| member.id) else {
-                return;
+            let attempts = (attempt..).take(directory.members.len());
+            let mut owners =
+                attempts.filter_map(|attempt| Some((attempt, directory.get_shard_owner(index, attempt)?.id)));
+            let Some((attempt, owner)) = owners.find(|(_, id)| workers.is_empty() || free_slots.contains_key(id))
+            else {
+                continue;
             };
+            free_slots.entry(owner).and_modify(|count| *count -= 1);
+            free_slots.retain(|_, count| *count > 0);
             self.attempts.insert(index, (attempt + 1, now));
-            let is_build = |task: &Task| matches!(task, Task::Build { .. });
-            let is_busy = membership.workers.get(&owner).is_some_and(|worker| worker.tasks.iter().any(is_build));
-            if time_limit.is_none() && in_progress.contains(&task) && is_busy {
-                continue;
-            }
-            self.start_times.insert(index, now);
-            if let Some(worker) = membership.workers.get_mut(&owner).filter(|worker| !worker.tasks.contains(&task)) {
-                worker.start_task(task);
+            membership.leases.record_misses(&expired, workers);
+            if let Some(worker) = membership.workers.get_mut(&owner) {
+                worker.start_task(self.create_task(index));
             }
         }
+    }
+
+    fn create_task(&self, index: u32) -> Task {
+        Task::Build { version: self.version, index, base: self.bases.get(index as usize).copied() }
     }
 
     /// Returns the manifest of the version if its blobs and its list all have `copy_count` copies.

@@ -12,8 +12,7 @@ use duet_ledger::{BlobId, Chain};
 use duet_protocol::{BlockHeader, Round, Secret};
 
 use super::claims::Claims;
-use super::deadline::compute_time_limit;
-use super::evaluation_deadline::EvaluationDeadline;
+use super::leases::{Expiry, SLACK, Work};
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::aggregation::{AccumulatorReport, AggregationCommand, Assignment, MultisetHash, UploadSet};
@@ -27,16 +26,10 @@ const CLAIM_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A worker that has failed a batch this often gets it again only after all others have too.
 const MAX_FAILURE_COUNT: u32 = 2;
-/// Replaces the median wait for a batch while other workers evaluate, and none of them has been awaited.
-const DEFAULT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Evaluation {
     rounds: BTreeMap<Round, RoundWork>,
-    /// That of the first of `rounds`.
-    deadline: EvaluationDeadline,
-    /// That of its subtractions.
-    subtraction_deadline: EvaluationDeadline,
     /// The chain's last header when `rounds` was last compared with its batches.
     compared_header: Option<BlockHeader>,
 }
@@ -50,9 +43,9 @@ struct RoundWork {
     pending_counts: BTreeMap<WorkerId, u32>,
     /// The workers whose accumulators cannot be read before a subtraction has ended.
     subtracting_workers: BTreeSet<WorkerId>,
-    /// The workers that have missed the deadline, and get no more batches of the round.
+    /// The workers that have missed their leases, and get no more batches of the round.
     late_workers: BTreeSet<WorkerId>,
-    /// How often the deadline has passed. The limit doubles each time, so work that is slow everywhere still ends.
+    /// How often that has happened. The limit doubles each time, so work that is slow everywhere still ends.
     timeout_count: u32,
     /// The result of [`Evaluation::list_members`], until a batch changes state.
     members: Option<BTreeMap<WorkerId, MultisetHash>>,
@@ -92,9 +85,6 @@ impl Evaluation {
         let has_work = |round: &Round| chain.get_batches().contains_key(round) && chain.has_first_pass(*round);
         for (_, mut work) in self.rounds.extract_if(.., |round, _| !has_work(round)) {
             work.free_batches(now, membership, |_| true);
-            for deadline in [&mut self.deadline, &mut self.subtraction_deadline] {
-                deadline.start_round(|worker| membership.is_active(worker));
-            }
         }
         let state = BatchState::Unassigned(now + CLAIM_DELAY + 2 * membership.get_batch_interval());
         for (&round, batches) in chain.get_batches().iter().filter(|(round, _)| chain.has_first_pass(**round)) {
@@ -145,7 +135,7 @@ impl Evaluation {
             if !is_evaluated {
                 *work.batches[index as usize].failure_counts.entry(worker).or_default() += 1;
             } else if is_first_round {
-                self.deadline.record_progress(now, worker);
+                membership.leases.renew_lease(now, Work::Evaluation, worker);
             }
         }
     }
@@ -160,30 +150,23 @@ impl Evaluation {
     }
 
     /// Records that the accumulator of `worker` for `round` awaits no subtraction.
-    pub(super) fn end_subtraction(&mut self, now: Duration, worker: WorkerId, round: Round) {
-        if self.rounds.get_mut(&round).is_some_and(|work| work.subtracting_workers.remove(&worker)) {
-            self.subtraction_deadline.record_progress(now, worker);
-        }
+    pub(super) fn end_subtraction(&mut self, worker: WorkerId, round: Round) {
+        self.rounds.entry(round).and_modify(|work| _ = work.subtracting_workers.remove(&worker));
     }
 
-    /// Frees the batches of the workers that are late with the next version's sealed round, and returns those workers.
-    pub(super) fn enforce_deadline(
+    /// Frees the batches of the workers that are late with the next version's sealed round. Returns those workers, each with
+    /// whether it had only subtractions left.
+    pub(super) fn enforce_leases(
         &mut self,
         now: Duration,
         chain: &Chain,
         membership: &mut Membership,
-    ) -> Vec<WorkerId> {
-        let round = chain.get_next_version().get_source_round().filter(|round| *round < chain.get_open_round());
-        let Some((round, work)) = round.and_then(|round| Some((round, self.rounds.get_mut(&round)?))) else {
-            return Vec::new();
-        };
-        self.deadline.set_awaited_workers(now, &work.pending_counts.keys().copied().collect());
-        let mut awaited_workers = work.subtracting_workers.clone();
-        awaited_workers.retain(|id| !work.pending_counts.contains_key(id));
-        self.subtraction_deadline.set_awaited_workers(now, &awaited_workers);
+    ) -> Vec<(WorkerId, bool)> {
+        let Some(work) = self.find_sealed_round(chain) else { return Vec::new() };
+        let holders = work.pending_counts.keys().chain(&work.subtracting_workers).copied().collect();
+        membership.leases.set_holders(now, Work::Evaluation, &holders);
         let mut idle_workers = membership.list_active_ids();
-        idle_workers.retain(|id| !work.subtracting_workers.contains(id));
-        idle_workers.retain(|id| !work.pending_counts.contains_key(id) && !work.late_workers.contains(id));
+        idle_workers.retain(|id| !holders.contains(id) && !work.late_workers.contains(id));
         if idle_workers.is_empty() {
             // Those that were late are the only ones left to take over.
             if work.unassigned.is_empty() {
@@ -191,43 +174,53 @@ impl Evaluation {
             }
             return Vec::new();
         }
-        let estimate_duration = membership.create_duration_estimator();
-        let pass_duration = estimate_duration(UPDATE_BATCH_SIZE);
-        let only_evaluator = membership.find_only_evaluator();
-        let get_peer_wait = |worker: WorkerId| {
-            let batch_wait = self.deadline.get_median_wait(now, worker);
-            if awaited_workers.contains(&worker) {
-                return batch_wait.max(self.subtraction_deadline.get_median_wait(now, worker)).unwrap_or_default();
-            }
-            batch_wait.unwrap_or(if only_evaluator == Some(worker) { Duration::ZERO } else { DEFAULT_WAIT })
-        };
+        let (estimate_duration, only_evaluator) =
+            (membership.create_duration_estimator(), membership.find_only_evaluator());
+        let mut expired = membership.leases.list_expired(now, Work::Evaluation, |id, peer_wait| {
+            // Other evaluating workers may yet turn out to be as slow.
+            let may_get_peers = work.pending_counts.contains_key(&id) && only_evaluator != Some(id);
+            peer_wait.unwrap_or(SLACK * u32::from(may_get_peers)).max(estimate_duration(UPDATE_BATCH_SIZE))
+        });
         // A worker also gets the time that the others would need to repeat its work.
-        let is_late = |(worker, wait): &(WorkerId, Duration)| {
-            let batches = work.batches.iter().filter(|batch| batch.state == BatchState::Evaluated(*worker));
-            let upload_count: usize = batches.map(|batch| batch.assignment.uploads.count_uploads()).sum();
-            let limit = compute_time_limit(get_peer_wait(*worker).max(pass_duration));
-            wait.saturating_sub(estimate_duration(upload_count / idle_workers.len()))
-                >= limit.saturating_mul(2_u32.saturating_pow(work.timeout_count))
-        };
-        let waits = self.deadline.list_waits(now).chain(self.subtraction_deadline.list_waits(now));
-        let waits = waits.filter(|(_, wait)| *wait >= compute_time_limit(pass_duration));
-        let late_workers = Vec::from_iter(waits.filter(is_late).map(|(worker, _)| worker));
-        work.timeout_count += u32::from(!late_workers.is_empty());
-        for &worker in &late_workers {
-            self.deadline.record_late_worker();
-            // These limits can rest on old waits or on none. The repetition measures current ones for the next round.
-            if awaited_workers.contains(&worker) || only_evaluator == Some(worker) {
-                self.deadline.clear_earlier_waits();
-            }
-            // Subtractions can take several passes, so they are never the second delay that cordons a worker.
-            if let Some(worker) = membership.workers.get_mut(&worker).filter(|_| awaited_workers.contains(&worker)) {
-                worker.delayed_version = None;
-            }
-            work.late_workers.insert(worker);
-            work.free_batches(now, membership, |other| other == worker);
-            membership.send_now(worker, WorkerCommand::Aggregate(AggregationCommand::DiscardAccumulator(round)));
-        }
+        expired.retain(|id, expiry| {
+            expiry.exceeds_limit(
+                work.timeout_count,
+                estimate_duration(work.count_evaluated_uploads(*id) / idle_workers.len()),
+            )
+        });
+        work.timeout_count += u32::from(!expired.is_empty());
+        let late_workers = expired.keys().map(|id| (*id, !work.pending_counts.contains_key(id))).collect();
+        expired.into_values().for_each(|expiry| work.discard_accumulator(now, expiry, membership));
         late_workers
+    }
+
+    /// Frees the batches that the holder of `expiry` has in the next version's round, if it is late by `extension`.
+    pub(super) fn move_accumulator(
+        &mut self,
+        now: Duration,
+        chain: &Chain,
+        (expiry, extension): (Expiry, Duration),
+        membership: &mut Membership,
+    ) {
+        if let Some(work) = self.find_sealed_round(chain)
+            && expiry.exceeds_limit(work.timeout_count, extension)
+            && work.count_evaluated_uploads(expiry.holder) > 0
+        {
+            work.timeout_count += 1;
+            work.discard_accumulator(now, expiry, membership);
+        }
+    }
+
+    fn find_sealed_round(&mut self, chain: &Chain) -> Option<&mut RoundWork> {
+        self.rounds
+            .get_mut(&chain.get_next_version().get_source_round().filter(|round| *round < chain.get_open_round())?)
+    }
+
+    /// Returns the time in which the other workers would evaluate again what the accumulators of `worker` hold.
+    pub(super) fn estimate_repetition(&self, worker: WorkerId, membership: &Membership) -> Duration {
+        let upload_count: usize = self.rounds.values().map(|work| work.count_evaluated_uploads(worker)).sum();
+        let evaluator_count = membership.list_active().filter(|other| other.role.evaluates_uploads()).count();
+        membership.create_duration_estimator()(upload_count / evaluator_count.saturating_sub(1).max(1))
     }
 
     /// Discards every accumulator of `round`. The next synchronization reads its batches from the chain again.
@@ -341,6 +334,19 @@ impl Evaluation {
 }
 
 impl RoundWork {
+    fn discard_accumulator(&mut self, now: Duration, expiry: Expiry, membership: &mut Membership) {
+        membership.leases.record_miss(expiry);
+        self.late_workers.insert(expiry.holder);
+        self.free_batches(now, membership, |other| other == expiry.holder);
+        let command = AggregationCommand::DiscardAccumulator(self.batches[0].assignment.round);
+        membership.send_now(expiry.holder, WorkerCommand::Aggregate(command));
+    }
+
+    fn count_evaluated_uploads(&self, worker: WorkerId) -> usize {
+        let batches = self.batches.iter().filter(|batch| batch.state == BatchState::Evaluated(worker));
+        batches.map(|batch| batch.assignment.uploads.count_uploads()).sum()
+    }
+
     /// Returns the active workers that take unclaimed batches, in order. Serving workers do so only if all others are late.
     fn list_evaluators(&self, membership: &Membership) -> Vec<WorkerId> {
         let rank = |id: &WorkerId| (self.late_workers.contains(id), !membership.workers[id].role.evaluates_uploads());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use duet_ledger::BlobId;
 use duet_protocol::{Round, Version};
 
+use super::leases::Leases;
 use crate::{
     Fault, Member, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad,
     WorkerRole, WorkerState,
@@ -36,15 +37,11 @@ pub(super) struct Worker {
     peak_rate: u32,
     /// The fault for which the worker would be cordoned if its operator could spare it.
     pub(super) deferred_fault: Option<Fault>,
-    /// The latest version for which it has missed the deadline of the first pass.
-    pub(super) delayed_version: Option<Version>,
     pub(super) report_time: Duration,
     /// When the worker's connection closed, unless it has reported since.
     pub(super) disconnect_time: Option<Duration>,
     pub(super) queued_upload_count: u32,
     pub(super) tasks: BTreeSet<Task>,
-    /// When it last ended a repair.
-    pub(super) repair_end_time: Duration,
     /// The round of the release record that it had when it registered.
     pub(super) reported_release_round: Option<Round>,
     /// The round of its latest durable release record.
@@ -69,12 +66,10 @@ impl Worker {
             serving_weight: MEDIAN_WEIGHT,
             peak_rate: 0,
             deferred_fault: None,
-            delayed_version: None,
             report_time: now,
             disconnect_time: None,
             queued_upload_count: 0,
             tasks: BTreeSet::new(),
-            repair_end_time: now,
             reported_release_round: None,
             durable_release_round: None,
             commands,
@@ -125,6 +120,7 @@ impl Worker {
 #[derive(Default)]
 pub(super) struct Membership {
     pub(super) workers: BTreeMap<WorkerId, Worker>,
+    pub(super) leases: Leases,
     pub(super) directory: Arc<WorkerDirectory>,
     /// The latest command of each kind that goes to every worker, for those that register later.
     pub(super) broadcasts: Vec<WorkerCommand>,
@@ -162,11 +158,6 @@ impl Membership {
         self.workers.values_mut().for_each(|worker| worker.send_now(command.clone()));
         self.broadcasts.retain(|earlier| discriminant(earlier) != discriminant(&command));
         self.broadcasts.push(command);
-    }
-
-    /// Returns the tasks that are in progress on any worker.
-    pub(super) fn list_tasks(&self) -> BTreeSet<Task> {
-        self.workers.values().flat_map(|worker| &worker.tasks).copied().collect()
     }
 
     /// Two milliseconds for each worker limit each kind of routine call to 500 a second, which one core can serve. Beyond

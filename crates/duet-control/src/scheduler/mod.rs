@@ -9,9 +9,9 @@ mod archive;
 mod broadcast;
 mod build;
 mod claims;
-mod deadline;
 mod evaluation;
-mod evaluation_deadline;
+mod late_workers;
+mod leases;
 mod losses;
 mod membership;
 mod mismatch;
@@ -33,6 +33,8 @@ use std::time::Duration;
 use aggregation::Aggregation;
 use duet_ledger::{BlobId, Chain, Manifest, Policy};
 use duet_protocol::{Party, Round, SealingKeys, Secret, Version};
+use late_workers::LateWorkers;
+use leases::Work;
 use losses::Reconstructions;
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
@@ -122,6 +124,7 @@ pub struct Scheduler {
     membership: Membership,
     health: FailureDetector,
     links: LinkTable,
+    late_workers: LateWorkers,
     roles: RoleBalancer,
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
@@ -152,6 +155,7 @@ impl Scheduler {
             join_time: now,
             membership: Membership::default(),
             health: FailureDetector::default(),
+            late_workers: LateWorkers::default(),
             roles: RoleBalancer::default(),
             notices: Vec::new(),
             storage: Storage::default(),
@@ -184,7 +188,6 @@ impl Scheduler {
         if let Some(earlier) = self.remove_worker(now, id) {
             (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
             (worker.deferred_fault, worker.role) = (earlier.deferred_fault, earlier.role);
-            worker.delayed_version = earlier.delayed_version;
         } else {
             self.join_time = now;
             self.health.inherit_cordon(now, id, registration.cordon, registration.cordon_period);
@@ -221,8 +224,11 @@ impl Scheduler {
         events: Vec<Event>,
     ) -> Result<(), UnknownSession> {
         let worker = self.membership.get_session_mut(session).ok_or(UnknownSession)?;
+        let (id, has_loaded) = (session.worker, load.loaded_version > worker.load.loaded_version);
         (worker.load, worker.report_time, worker.disconnect_time) = (load, now, None);
-        let id = session.worker;
+        if has_loaded {
+            self.membership.leases.renew_lease(now, Work::Load, id);
+        }
         self.health.record_load(now, id, &load);
         for event in events {
             match event {
@@ -247,11 +253,15 @@ impl Scheduler {
                     }
                     if let Some(worker) = self.membership.workers.get_mut(&id) {
                         worker.tasks.remove(&task);
-                        if task.get_repaired_blob().is_some() {
-                            worker.repair_end_time = now;
-                        }
+                    }
+                    if task.get_repaired_blob().is_some() {
+                        self.membership.leases.renew_lease(now, Work::Copy, id);
                     }
                 }
+                Event::PartAdvanced { upload_count, uploads_per_second } => {
+                    self.membership.leases.record_progress(now, Work::Part, id, upload_count, Some(uploads_per_second));
+                }
+                Event::Transfers(transfers) => self.record_transfers(now, id, &transfers),
                 Event::Fault(target, fault) => self.record_fault(now, target, fault),
                 Event::Links(report) => self.links.record_report(now, id, report),
                 Event::WrongCheck(target) => self.record_wrong_check(now, target),
@@ -288,6 +298,7 @@ impl Scheduler {
             self.distribute_model(chain, conditions);
             self.distribute_release(chain);
             self.scan_blobs(now, chain, conditions);
+            self.enforce_leases(now, chain);
             self.aggregation.build.set_peer_builds(&conditions.peer_builds);
             // The first workers of a large cluster would otherwise hold every shard of version 0, and serve it to all.
             let has_workers = now >= self.join_time + 8 * self.get_batch_interval()
@@ -296,9 +307,7 @@ impl Scheduler {
             // A worker that has released a later round would refuse to sum that of a voided version again.
             let may_aggregate = has_releases && conditions.is_publication_final(chain);
             if may_aggregate && (has_workers || chain.get_latest_version().is_some()) {
-                for id in self.aggregation.evaluation.enforce_deadline(now, chain, &mut self.membership) {
-                    self.record_missed_deadline(now, chain, id);
-                }
+                self.enforce_evaluation_leases(now, chain);
                 self.aggregation.step(
                     now,
                     (chain, &self.storage),

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_protocol::{Digest, Round, Secret};
 
-use super::deadline::{PeerDeadline, compute_idle_timeout};
+use super::leases::{Work, count_late_workers};
 use super::membership::Membership;
 use crate::aggregation::{
     AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, TotalQuery, UploadSet, Vote,
@@ -38,19 +39,17 @@ pub(super) struct Passes {
 struct PassWork {
     pass: Arc<FurtherPass>,
     parts: Vec<PartWork>,
-    deadline: PeerDeadline,
 }
 
 struct PartWork {
     multiset_hash: MultisetHash,
     batches: Arc<Vec<UploadSet>>,
-    upload_count: usize,
     /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
     first_worker: WorkerId,
     attempt_count: usize,
     next_attempt_time: Duration,
-    /// The workers that are evaluating the part, and since when.
-    start_times: BTreeMap<WorkerId, Duration>,
+    /// The workers that are evaluating the part, in the order of their starts.
+    running_workers: Vec<WorkerId>,
     vote: Vote<Digest>,
 }
 
@@ -80,14 +79,15 @@ impl Passes {
         let Some(part) = work.parts.iter_mut().find(|part| part.multiset_hash == id.multiset_hash) else {
             return Vec::new();
         };
-        let start_time = part.start_times.remove(&worker);
+        let was_running = part.running_workers.extract_if(.., |other| *other == worker).count() > 0;
         part.next_attempt_time = now + RETRY_DELAY;
         let Some(digest) = digest else {
             part.vote.remove_result(worker);
             return Vec::new();
         };
-        let Some(start_time) = start_time else { return Vec::new() };
-        work.deadline.record_duration(now - start_time);
+        if !was_running {
+            return Vec::new();
+        }
         let contradicts_itself = part.vote.record_result(worker, digest);
         let wrong_workers: Vec<_> = part.vote.list_wrong_results().map(|(worker, _)| *worker).collect();
         wrong_workers.iter().for_each(|worker| _ = part.vote.remove_result(*worker));
@@ -97,7 +97,7 @@ impl Passes {
     /// Forgets the parts that `worker` holds or is evaluating.
     pub(super) fn remove_worker(&mut self, worker: WorkerId) {
         for part in self.passes.iter_mut().flat_map(|work| &mut work.parts) {
-            part.start_times.remove(&worker);
+            part.running_workers.retain(|other| *other != worker);
             part.vote.remove_result(worker);
         }
     }
@@ -147,54 +147,51 @@ impl Passes {
                 |(first_worker, multiset_hash, batches): &(WorkerId, MultisetHash, Arc<Vec<_>>)| PartWork {
                     multiset_hash: *multiset_hash,
                     batches: batches.clone(),
-                    upload_count: batches.iter().map(|batch| batch.count_uploads()).sum(),
                     first_worker: *first_worker,
                     attempt_count: 0,
                     next_attempt_time: Duration::ZERO,
-                    start_times: BTreeMap::new(),
+                    running_workers: Vec::new(),
                     vote: Vote::new(usize::MAX),
                 };
             self.passes.push(PassWork {
                 pass: Arc::new(FurtherPass::new(self.round, kind, shards)),
                 parts: partition.iter().map(create_part).collect(),
-                deadline: PeerDeadline::default(),
             });
         }
         self.passes.iter().map(|work| work.pass.clone()).collect()
     }
 
-    /// Starts each part on as many workers as could decide it. An attempt that is late does not count.
+    /// Starts each part on as many workers as could decide it. One whose lease has expired is joined by an idle worker.
     pub(super) fn assign_parts(&mut self, now: Duration, membership: &mut Membership, copy_count: usize) {
         let workers = membership.list_active_ids();
         let parts = self.passes.iter().flat_map(|work| &work.parts);
-        let mut busy_workers = BTreeSet::from_iter(parts.flat_map(|part| part.start_times.keys().copied()));
-        let estimate_duration = membership.create_duration_estimator();
+        let mut busy_workers = BTreeSet::from_iter(parts.flat_map(|part| part.running_workers.iter().copied()));
+        membership.leases.set_holders(now, Work::Part, &busy_workers);
+        let pass_duration = membership.create_duration_estimator()(UPDATE_BATCH_SIZE);
+        let expired =
+            membership.leases.list_expired(now, Work::Part, |_, wait| pass_duration.max(wait.unwrap_or_default()));
         let has_one_evaluator = membership.find_only_evaluator().is_some();
         for work in self.passes.iter_mut().filter(|_| !workers.is_empty()) {
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
             let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
-            let part_count = work.parts.len();
-            let time_limit = work.deadline.get_time_limit(part_count);
             for part in &mut work.parts {
                 part.vote.set_worker_count(voter_count);
-                let timeout = time_limit.unwrap_or_else(|| {
-                    let is_repeated = part.start_times.len() > part.vote.count_missing_results();
-                    compute_idle_timeout(part_count, estimate_duration(part.upload_count), is_repeated)
-                });
-                let timely_count = part.start_times.values().filter(|time| now - **time < timeout).count();
-                for _ in (timely_count..part.vote.count_missing_results()).filter(|_| now >= part.next_attempt_time) {
+                let missing_count = part.vote.count_missing_results();
+                let timely_count =
+                    part.running_workers.len() - count_late_workers(&expired, &part.running_workers, missing_count);
+                for _ in (timely_count..missing_count).filter(|_| now >= part.next_attempt_time) {
                     let first_index = workers.partition_point(|worker| *worker < part.first_worker);
                     let worker = workers[(first_index + part.attempt_count) % workers.len()];
                     part.attempt_count += 1;
-                    let needs_idle_worker =
-                        time_limit.is_none() && part.start_times.len() >= part.vote.count_missing_results();
+                    let is_repetition = part.running_workers.len() >= missing_count;
                     let is_idle = !busy_workers.contains(&worker)
                         && (has_one_evaluator || membership.workers[&worker].role.evaluates_uploads());
-                    if part.start_times.contains_key(&worker) || needs_idle_worker && !is_idle {
+                    if part.running_workers.contains(&worker) || is_repetition && !is_idle {
                         continue;
                     }
+                    membership.leases.record_misses(&expired, &part.running_workers);
                     busy_workers.insert(worker);
-                    part.start_times.insert(worker, now);
+                    part.running_workers.push(worker);
                     let id = PartId { pass: work.pass.id, multiset_hash: part.multiset_hash };
                     let command = AggregationCommand::EvaluatePart(id, part.batches.clone());
                     membership.send_now(worker, WorkerCommand::Aggregate(command));
@@ -223,7 +220,7 @@ impl PassWork {
                 let (worker, _) = part.vote.list_results().iter().find(|(_, digest)| digest == winner)?;
                 return Some(Source { worker: *worker, digest: Some(*winner) });
             }
-            let (&worker, _) = part.start_times.iter().min_by_key(|(_, start_time)| **start_time)?;
+            let worker = *part.running_workers.first()?;
             let id = PartId { pass: self.pass.id, multiset_hash: part.multiset_hash };
             (self.pass.kind == PassKind::Widened)
                 .then(|| Source { worker, digest: Some(id.compute_digest(&BTreeMap::new())) })

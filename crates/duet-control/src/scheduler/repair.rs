@@ -2,7 +2,7 @@
 //!
 //! Urgent and other repairs have separate slots on each worker, and builds use neither. Within each class, first attempts
 //! precede retries, and the retry that has waited longest is next. So blobs that exist nowhere delay no others for long.
-//! An urgent repair that is late also starts on another worker.
+//! An urgent repair whose workers have missed their leases also starts on another worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,10 +10,11 @@ use std::time::Duration;
 use duet_ledger::BlobId;
 use duet_protocol::Version;
 
+use super::leases::{Work, count_late_workers};
 use super::membership::Membership;
 use super::placement::{Defect, Placement};
 use super::storage::Storage;
-use crate::{Task, WorkerId, may_use_reserve};
+use crate::{TIMING, Task, WorkerId, may_use_reserve};
 
 /// The repairs of one class on one worker. It spreads the repair of a lost disk over all workers.
 const MAX_TASKS_PER_WORKER: usize = 32;
@@ -75,8 +76,12 @@ impl RepairPlanner<'_> {
                 *task_counts.entry((id, urgent.contains(&blob))).or_default() += 1;
             }
         }
+        // Blobs differ in size, so the peers' waits say nothing.
+        let expired = self.membership.leases.list_expired(now, Work::Copy, |_, _| TIMING.report_interval);
         let is_due = |blob: &BlobId, repair: &Repair| {
-            now >= repair.due_time && in_progress.get(blob).is_none_or(|workers| self.is_late(now, repair, workers))
+            let is_late =
+                |workers: &Vec<_>| repair.is_urgent && count_late_workers(&expired, workers, 1) == workers.len();
+            now >= repair.due_time && in_progress.get(blob).is_none_or(is_late)
         };
         let mut due: Vec<_> = repairs.iter_mut().filter(|(blob, repair)| is_due(blob, repair)).collect();
         due.sort_by_key(|(_, repair)| repair.attempt_time);
@@ -86,7 +91,10 @@ impl RepairPlanner<'_> {
             for (blob, repair) in due.iter_mut().filter(|(_, repair)| repair.is_urgent == is_urgent) {
                 let mut workers = Vec::new();
                 let mut is_blocked = false;
-                for _ in 0..self.placement.count_tasks(repair.defect, self.storage.get_holders(blob)) {
+                // Each repetition doubles the workers, so that many stuck ones cost few time limits.
+                let running_count = in_progress.get(blob).map_or(0, Vec::len);
+                for _ in 0..self.placement.count_tasks(repair.defect, self.storage.get_holders(blob)).max(running_count)
+                {
                     let count_tasks = |id: &WorkerId| task_counts.get(&(*id, is_urgent)).copied().unwrap_or(0);
                     let candidates = self.list_candidates(blob, repair, &workers);
                     let Some(id) = choose_least_busy(blob, &candidates, count_tasks) else { break };
@@ -117,14 +125,6 @@ impl RepairPlanner<'_> {
             }
         }
         tasks
-    }
-
-    /// Returns whether none of the `workers` that run the urgent `repair` has ended any repair within the time limit, which
-    /// doubles with each of them.
-    fn is_late(&self, now: Duration, repair: &Repair, workers: &[WorkerId]) -> bool {
-        let time_limit = self.retry_delay.saturating_mul(2_u32.saturating_pow(workers.len() as u32));
-        let mut times = workers.iter().map(|id| self.membership.workers[id].repair_end_time).chain(repair.attempt_time);
-        repair.is_urgent && times.all(|time| now.saturating_sub(time) >= time_limit)
     }
 
     /// Returns the best workers for the next task of `repair`, of which `chosen_workers` already have one.

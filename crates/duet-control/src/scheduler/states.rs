@@ -48,17 +48,6 @@ impl Scheduler {
         workers.into_iter().for_each(|id| self.record_fault(now, id, Fault::WrongResult));
     }
 
-    /// Records that the worker `id` was late with its share of the next version's round. One delay can have its cause in
-    /// the holder of a segment, so only one in each of two consecutive rounds cordons the worker.
-    pub(super) fn record_missed_deadline(&mut self, now: Duration, chain: &Chain, id: WorkerId) {
-        self.add_notice(id, Notice::MissedDeadline);
-        let Some(worker) = self.membership.workers.get_mut(&id) else { return };
-        let version = chain.get_next_version();
-        if worker.delayed_version.replace(version).is_some_and(|previous| previous.0 + 1 == version.0) {
-            self.health.start_cordon(now, id, Fault::SlowEvaluation);
-        }
-    }
-
     /// Returns whether no worker runs at `address`. A new primary knows that only after one session timeout.
     pub fn has_worker_stopped(&self, now: Duration, address: &str) -> bool {
         now >= self.get_registration_deadline().max(self.start_time + self.get_session_timeout())
@@ -173,7 +162,7 @@ impl Scheduler {
         }
     }
 
-    fn add_notice(&mut self, id: WorkerId, notice: Notice) {
+    pub(super) fn add_notice(&mut self, id: WorkerId, notice: Notice) {
         self.notices.extend(self.membership.workers.get(&id).map(|worker| (worker.info.address.clone(), notice)));
     }
 }

@@ -3,7 +3,6 @@
 mod archive;
 mod builds;
 mod cosigning;
-mod deadlines;
 mod decoding;
 mod device_limit;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
@@ -13,7 +12,9 @@ mod fixture;
 mod fuzzer;
 mod health;
 mod key_schedule;
+mod late_workers;
 mod leadership;
+mod leases;
 mod links;
 mod passes;
 mod pauses;

@@ -192,6 +192,7 @@ impl PrimarySession {
             }
             let mut events = self.events.take_batch();
             events.push(Event::Links(self.network.create_link_report()));
+            events.push(Event::Transfers(self.network.take_transfers()));
             let report = Report { session, load: self.measure_load(), events };
             self.uplink.call(report, TIMING.report_timeout + 4 * self.view.get_batch_interval()).await?;
             *contact_time = Instant::now();

@@ -1,5 +1,7 @@
 //! Workers that are wrong or slow are cordoned.
 
+mod slow_links;
+
 use std::time::Duration;
 
 use duet_control::Fault;

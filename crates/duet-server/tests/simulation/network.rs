@@ -3,6 +3,8 @@
 //! A cut link holds a message until it is repaired or the connection's pings time out. A caller that gives up cancels its
 //! call with another message, so a handler can still start or finish after that.
 
+mod bandwidth;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -13,6 +15,8 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
+pub use self::bandwidth::Bottleneck;
+use self::bandwidth::share_bandwidth;
 use crate::checkers::SharedCheckers;
 use crate::endpoint::{Endpoint, Message, NewCall, Response, get_name, start_handler};
 use crate::node::Node;
@@ -36,6 +40,7 @@ pub struct Links {
     /// The probability that a message is lost together with its stream.
     pub loss_probability: f64,
     pub delay_probability: f64,
+    pub bottlenecks: Vec<Bottleneck>,
 }
 
 pub struct Network {
@@ -49,6 +54,8 @@ pub struct Network {
     connections: BTreeSet<Connection>,
     checkers: SharedCheckers,
     prints_messages: bool,
+    /// When the calls were last advanced.
+    delivery_time: Duration,
 }
 
 /// Each end is a node and its `start_count`.
@@ -66,6 +73,8 @@ struct Call {
     stage: Stage,
     /// When the message of the current stage arrives.
     arrival_time: Duration,
+    /// The bytes of that message that wait at a bottleneck.
+    unsent_bytes: usize,
     /// When the destination could last have answered a ping.
     contact_time: Duration,
     /// When the destination learns that the caller has given up.
@@ -92,6 +101,7 @@ impl Network {
             connections: BTreeSet::new(),
             checkers,
             prints_messages: std::env::var_os("DUET_SIMULATION_MESSAGES").is_some(),
+            delivery_time: Duration::ZERO,
         }
     }
 
@@ -115,10 +125,12 @@ impl Network {
                 caller,
                 stage,
                 arrival_time: now,
+                unsent_bytes: 0,
                 contact_time: now,
                 cancel_time,
             });
         }
+        self.transmit_bytes();
         let mut deliveries = Vec::new();
         for mut call in std::mem::take(&mut self.calls) {
             let Some(response) = self.advance_call(&mut call, nodes, &mut deliveries) else {
@@ -132,6 +144,21 @@ impl Network {
             _ = call.caller.send(response);
         }
         deliveries
+    }
+
+    /// Sends what the bottlenecks have carried since the last call.
+    fn transmit_bytes(&mut self) {
+        let duration = get_time() - std::mem::replace(&mut self.delivery_time, get_time());
+        let calls = Vec::from_iter(self.calls.iter_mut().filter(|call| call.unsent_bytes > 0));
+        let messages = Vec::from_iter(calls.iter().map(|call| call.describe_message(call.unsent_bytes)));
+        for (call, sent_bytes) in calls.into_iter().zip(share_bandwidth(&self.links.bottlenecks, &messages, duration)) {
+            call.unsent_bytes -= sent_bytes;
+        }
+    }
+
+    /// Returns how many of the `byte_count` bytes of the current message of `call` wait at a bottleneck.
+    fn count_unsent_bytes(&self, call: &Call, byte_count: usize) -> usize {
+        byte_count - share_bandwidth(&self.links.bottlenecks, &[call.describe_message(byte_count)], Duration::ZERO)[0]
     }
 
     /// Returns the caller's result once the call has ended.
@@ -171,6 +198,11 @@ impl Network {
                 self.connections.insert(call.connection);
             }
             (call.stage, call.arrival_time, call.contact_time) = (Stage::Requesting, self.draw_arrival(call), now);
+            let byte_count = match &call.message {
+                Message::Rpc(call) => call.request.len(),
+                Message::Http { body, .. } => body.as_ref().map_or(0, Bytes::len),
+            };
+            call.unsent_bytes = self.count_unsent_bytes(call, byte_count);
             if self.draw_loss(call) {
                 return create_error("the stream was reset");
             }
@@ -188,14 +220,20 @@ impl Network {
             call.cancel_time = Some(self.draw_arrival(call).max(call.arrival_time));
         }
         match &mut call.stage {
-            Stage::Responding(response) => {
+            _ if call.unsent_bytes > 0 && !has_exited => {
+                let is_cancelled = can_send && call.cancel_time.is_some_and(|time| now >= time);
+                return is_cancelled.then(|| create_error("cancelled"))?;
+            }
+            Stage::Responding(response) if call.unsent_bytes == 0 => {
                 let response = (can_receive && now >= call.arrival_time).then(|| response.clone())?;
                 return if self.draw_loss(call) { create_error("the stream was reset") } else { Some(response) };
             }
             Stage::Handling(handler) if handler.is_finished() && !has_exited => {
                 let response = handler.now_or_never().unwrap().unwrap();
                 self.checkers.lock().observe_response(destination, &call.message, &response);
+                let byte_count = response.as_ref().map_or(0, Bytes::len);
                 (call.stage, call.arrival_time) = (Stage::Responding(response), self.draw_arrival(call));
+                call.unsent_bytes = self.count_unsent_bytes(call, byte_count);
                 return self.advance_call(call, nodes, deliveries);
             }
             _ if has_exited => return can_receive.then(|| create_error("the connection was reset"))?,
@@ -240,6 +278,18 @@ impl Network {
         trace::hash_event((source, destination, name, verb, result.ok()));
         if self.prints_messages {
             trace::print_line(format_args!("{source:?} -> {destination:?} {name} {verb} {result:?}"));
+        }
+    }
+}
+
+impl Call {
+    /// Returns the sender and the receiver of the current message, and `byte_count`.
+    fn describe_message(&self, byte_count: usize) -> (NodeId, NodeId, usize) {
+        let (caller, callee) = (self.connection.source.0, self.connection.destination.0);
+        if matches!(self.stage, Stage::Responding(_)) {
+            (callee, caller, byte_count)
+        } else {
+            (caller, callee, byte_count)
         }
     }
 }

@@ -28,6 +28,8 @@ const MAX_PREDICTED_ROWS: usize = 1 << 16;
 const MIN_CONCURRENT_SHARDS: usize = 4;
 /// How long one of the other operator's workers may fail to give a total before another is asked.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+/// An eighth of the connections that a worker may keep.
+const CHECKED_OWNER_COUNT: usize = 32;
 /// Exceeds the time in which the primary replaces a faulty worker in the plan.
 const SUM_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -152,6 +154,7 @@ impl Exchange {
         loop {
             if let Some(later_attempt) = self.find_routable_attempt(query, attempt).filter(|found| *found != attempt) {
                 (attempt, backoff) = (later_attempt, create_backoff(OWNER_TIMEOUT));
+                self.check_next_owners(query, attempt);
             }
             match self.call_peer_owner(query, attempt).await {
                 Err(SumError::Pending) => backoff = create_backoff(OWNER_TIMEOUT),
@@ -172,6 +175,13 @@ impl Exchange {
             let owner = directory.get_shard_owner(query.shard_index, *attempt);
             owner.is_some_and(|owner| !self.network.is_link_broken(Side::Peer, owner.id))
         })
+    }
+
+    /// Has the links to the owners from `first_attempt` on checked together, because broken links come in groups.
+    fn check_next_owners(&self, query: &TotalQuery, first_attempt: u32) {
+        let directory = self.view.get_directory(Side::Peer);
+        let owners = (first_attempt..).map_while(|attempt| directory.get_shard_owner(query.shard_index, attempt));
+        owners.take(CHECKED_OWNER_COUNT).for_each(|owner| self.network.request_check((Side::Peer, owner.id)));
     }
 
     async fn call_peer_owner(&self, query: &TotalQuery, attempt: u32) -> Result<Total, SumError> {

@@ -14,6 +14,7 @@ use duet_protocol::{Digest, Round, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::first_pass::FirstPass;
 use super::plans::Plans;
@@ -130,14 +131,18 @@ impl FurtherPasses {
             tokio::spawn(async move { anyhow::Ok((uploads, loader.load_keys(uploads).await?)) })
         };
         let mut loads = stream::iter(batches).map(load).buffer_unordered(LOAD_CONCURRENCY);
-        let (mut loaded, mut key_count) = (Vec::new(), 0);
+        let (mut loaded, mut key_count, mut start_time) = (Vec::new(), 0, Instant::now());
         while let Some((uploads, keys)) = loads.try_next().await?.transpose()? {
             ensure!(
                 matches!(keys, LoadedKeys::Current(_)) || pass.accepts_legacy_uploads(),
                 "a legacy upload is evaluated only in a replicated pass at 32 bits"
             );
             if key_count + uploads.count_uploads() > UPDATE_BATCH_SIZE {
-                (sum, key_count) = (self.add_batches(sum, std::mem::take(&mut loaded)).await?, 0);
+                sum = self.add_batches(sum, std::mem::take(&mut loaded)).await?;
+                let upload_count = std::mem::take(&mut key_count) as u64;
+                let duration = std::mem::replace(&mut start_time, Instant::now()).elapsed();
+                let uploads_per_second = (upload_count as f64 / duration.as_secs_f64().max(0.001)) as u64;
+                self.events.push(Event::PartAdvanced { upload_count, uploads_per_second }, false);
             }
             key_count += uploads.count_uploads();
             loaded.push((uploads, keys));

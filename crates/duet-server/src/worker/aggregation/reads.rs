@@ -11,7 +11,6 @@ use bytes::Bytes;
 use duet_control::WorkerId;
 use duet_control::aggregation::{Source, TotalQuery};
 use duet_protocol::{Digest, Payload};
-use duet_transport::Side;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -97,7 +96,7 @@ impl AccumulatorReader {
         size_bytes: usize,
     ) -> anyhow::Result<Vec<Result<PartialSum, SumError>>> {
         let permit = Arc::new(self.budget.clone().acquire_many_owned(size_bytes as u32).await?);
-        let mut sums = self.network.call_worker(Side::Own, worker, request, SUM_TIMEOUT).await?;
+        let mut sums = self.network.read_from_worker(worker, request, SUM_TIMEOUT, |_| size_bytes).await?;
         for sum in sums.iter_mut().flatten() {
             let totals = std::mem::take(&mut sum.totals);
             sum.totals = Payload(Bytes::from_owner(BudgetedTotals { totals, _permit: permit.clone() }));

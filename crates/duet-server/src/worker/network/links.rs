@@ -59,7 +59,7 @@ impl Network {
     }
 
     /// Starts a check of `link`, unless one is in progress.
-    pub(super) fn request_check(&self, link @ (side, id): Link) {
+    pub(crate) fn request_check(&self, link @ (side, id): Link) {
         self.update_routes(side, |routes, _| {
             if routes.get_state(id) == LinkState::Working {
                 routes.set_state(id, LinkState::Checking);

@@ -7,6 +7,7 @@ mod balancing;
 mod calls;
 mod links;
 mod probes;
+mod transfers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,7 @@ pub(crate) struct Network {
     metrics: Arc<WorkerMetrics>,
     client: Client,
     start_time: Instant,
+    transfers: transfers::TransferMeter,
     /// Each notifies its receivers only when the state of a link changes.
     own_routes: watch::Sender<RouteSelector>,
     peer_routes: watch::Sender<RouteSelector>,
@@ -54,6 +56,7 @@ impl Network {
             metrics,
             client,
             start_time: Instant::now(),
+            transfers: Default::default(),
             own_routes: watch::Sender::default(),
             peer_routes: watch::Sender::default(),
             check_sender,

@@ -258,7 +258,8 @@ impl Storage {
         for holder in self.order_holders(holders) {
             let request = ReadBlob { id, searches_operator: false };
             // This call fails as soon as `holder` is cordoned.
-            let result = self.network.call_worker(Side::Own, holder, request, TIMING.attempt_timeout).await;
+            let result =
+                self.network.read_from_worker(holder, request, TIMING.attempt_timeout, |bytes| bytes.len()).await;
             let directory = self.view.get_directory(Side::Own);
             if result.is_err() && directory.get_member(holder).is_some_and(|member| member.state.get_fault().is_some())
             {

@@ -1,7 +1,5 @@
 //! Open bugs, whose tests are expected to fail. Each also has a control run without the trigger, which must pass.
 
-mod links;
-
 use std::sync::Arc;
 
 use duet_protocol::Party;

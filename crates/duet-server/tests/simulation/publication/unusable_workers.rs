@@ -254,18 +254,12 @@ fn a_primary_that_is_cut_from_a_healthy_worker_hands_over_if_it_needs_a_faulty_o
     });
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The control stops those workers.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "seconds from a seal to its publication")]
-    fn the_first_round_does_not_wait_for_each_of_many_blocked_workers() {
-        assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
-            let mut scenario = start_with_blocked_workers(directory, 24, 18, has_trigger);
-            scenario.run_for(25);
-            scenario.max_publication_delay.as_secs()
-        });
-    }
+/// The control stops those workers.
+#[test]
+fn the_first_round_does_not_wait_for_each_of_many_blocked_workers() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let mut scenario = start_with_blocked_workers(directory, 24, 18, has_trigger);
+        scenario.run_for(25);
+        scenario.max_publication_delay.as_secs()
+    });
 }

@@ -159,7 +159,7 @@ fn builds_and_parts_without_a_finished_peer_also_start_on_an_idle_worker() {
     harness.report_event(0, AggregationEvent::TotalRequested(query));
     let mut commands = harness.run_for(4 * PUBLICATION_TIMEOUT_MS);
     commands.retain(|(_, command)| matches!(command, WorkerCommand::Aggregate(AggregationCommand::EvaluatePart(..))));
-    assert!(matches!(commands[..], [(0, _), (1 | 2, _)]), "{commands:?}");
+    assert!(matches!(commands[..], [(0, _), (1, _), (2, _)] | [(0, _), (2, _), (1, _)]), "{commands:?}");
 }
 
 #[test]
@@ -222,31 +222,21 @@ fn the_only_part_of_a_pass_is_repeated_early() {
     assert_eq!(count_attempts_at_single_part(SETTLING_MS), 2);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_part_that_two_workers_do_not_end_starts_on_a_third_in_time() {
+    assert!(count_attempts_at_single_part(PUBLICATION_TIMEOUT_MS) >= 3, "no third worker has got the part");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no third worker has got the part")]
-    fn a_part_that_two_workers_do_not_end_starts_on_a_third_in_time() {
-        assert!(count_attempts_at_single_part(PUBLICATION_TIMEOUT_MS) >= 3, "no third worker has got the part");
-    }
+#[test]
+fn a_build_without_a_finished_peer_is_repeated_in_time() {
+    let mut harness = Harness::new(1);
+    harness.add_holder(0, &[0]);
+    (1..4).for_each(|number| _ = harness.add_holder(number, &[]));
+    assert_eq!(list_builds(&harness.run_for(SETTLING_MS)).len(), 2);
+    assert!(!list_builds(&harness.run_for(PUBLICATION_TIMEOUT_MS)).is_empty(), "no build has been repeated");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no build has been repeated")]
-    fn a_build_without_a_finished_peer_is_repeated_in_time() {
-        let mut harness = Harness::new(1);
-        harness.add_holder(0, &[0]);
-        (1..4).for_each(|number| _ = harness.add_holder(number, &[]));
-        assert_eq!(list_builds(&harness.run_for(SETTLING_MS)).len(), 2);
-        assert!(!list_builds(&harness.run_for(PUBLICATION_TIMEOUT_MS)).is_empty(), "no build has been repeated");
-    }
-
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "no fourth worker has been asked for the copy")]
-    fn a_copy_of_a_sealed_list_that_three_workers_cannot_load_is_made_by_another() {
-        assert!(count_repeated_list_repairs(8) >= 3, "no fourth worker has been asked for the copy");
-    }
+#[test]
+fn a_copy_of_a_sealed_list_that_three_workers_cannot_load_is_made_by_another() {
+    assert!(count_repeated_list_repairs(8) >= 3, "no fourth worker has been asked for the copy");
 }

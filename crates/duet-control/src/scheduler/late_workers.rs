@@ -1,0 +1,129 @@
+//! Has a worker cordoned if it is late with work that cannot move while it is active: transfers, loads and first passes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use duet_ledger::Chain;
+use duet_protocol::Version;
+
+use super::leases::Work;
+use super::{Notice, Scheduler};
+use crate::{Fault, Transfer, WorkerId};
+
+/// The size of a large read, whose bytes count only at its end.
+const READ_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct LateWorkers {
+    /// The workers for whose slow transfers each worker waited at its last report.
+    slow_sources: BTreeMap<WorkerId, Vec<WorkerId>>,
+    /// The latest version for which each worker has missed a lease.
+    delayed_versions: BTreeMap<WorkerId, Version>,
+}
+
+impl Scheduler {
+    /// Records the reads of the worker `reader` from other workers since its last report.
+    pub(super) fn record_transfers(&mut self, now: Duration, reader: WorkerId, transfers: &[Transfer]) {
+        for &Transfer { source, byte_count, bytes_per_second, .. } in
+            transfers.iter().filter(|read| read.byte_count > 0)
+        {
+            for id in [reader, source] {
+                self.membership.leases.record_progress(now, Work::Transfer, id, byte_count, bytes_per_second);
+            }
+        }
+        let slow_sources = transfers.iter().filter(|transfer| transfer.is_slow).map(|transfer| transfer.source);
+        self.late_workers.slow_sources.insert(reader, slow_sources.collect());
+    }
+
+    /// Updates and judges the leases of the work that does not depend on the round's phase.
+    pub(super) fn enforce_leases(&mut self, now: Duration, chain: &Chain) {
+        let workers = self.membership.workers.iter();
+        let repairing =
+            workers.filter(|(_, worker)| worker.tasks.iter().any(|task| task.get_repaired_blob().is_some()));
+        self.membership.leases.set_holders(now, Work::Copy, &repairing.map(|(id, _)| *id).collect());
+        self.enforce_transfer_leases(now, chain);
+        self.enforce_load_leases(now, chain);
+    }
+
+    /// Either end can be the cause of a slow transfer. It is awaited from a worker that has at least twice as many slow
+    /// counterparts as most of those have.
+    fn enforce_transfer_leases(&mut self, now: Duration, chain: &Chain) {
+        let (membership, slow_sources) = (&mut self.membership, &mut self.late_workers.slow_sources);
+        // A read of an accumulator waits for the end of its pass.
+        let is_pass_running =
+            membership.leases.is_awaited(Work::Evaluation) || membership.leases.is_awaited(Work::Part);
+        slow_sources.retain(|reader, sources| !is_pass_running && !sources.is_empty() && membership.is_active(*reader));
+        let mut counterparts = BTreeMap::<WorkerId, BTreeSet<WorkerId>>::new();
+        for (&reader, sources) in slow_sources.iter() {
+            for &source in sources.iter().filter(|source| membership.is_active(**source)) {
+                counterparts.entry(reader).or_default().insert(source);
+                counterparts.entry(source).or_default().insert(reader);
+            }
+        }
+        let is_cause = |others: &BTreeSet<_>| {
+            2 * others.iter().filter(|other| 2 * counterparts[*other].len() <= others.len()).count() > others.len()
+        };
+        let holders = counterparts.iter().filter(|(_, others)| is_cause(others)).map(|(id, _)| *id);
+        membership.leases.set_holders(now, Work::Transfer, &holders.collect());
+        let expired = membership.leases.list_expired(now, Work::Transfer, |id, wait| {
+            let rate = membership.leases.find_peer_rate(Work::Transfer, id);
+            let read_duration = rate.map(|rate| Duration::from_millis(1000 * READ_BYTES / rate.max(1)));
+            read_duration.max(wait).unwrap_or_default()
+        });
+        for (id, expiry) in expired {
+            let repetition_duration = self.aggregation.evaluation.estimate_repetition(id, &self.membership);
+            if !self.membership.leases.has_recent_rates(now, Work::Transfer, id) {
+                // Every link may have become slow. Reading the accumulator from another worker shows that.
+                self.aggregation.evaluation.move_accumulator(
+                    now,
+                    chain,
+                    (expiry, repetition_duration),
+                    &mut self.membership,
+                );
+            } else if expiry.exceeds_limit(0, repetition_duration) {
+                self.membership.leases.record_miss(expiry);
+                self.health.record_missed_lease(now, id);
+            }
+        }
+    }
+
+    /// A cordoned worker loads too, which tests it at full size before its return.
+    fn enforce_load_leases(&mut self, now: Duration, chain: &Chain) {
+        let loading = self.membership.workers.iter().filter(|(_, worker)| {
+            let loaded_version = worker.load.loaded_version;
+            worker.role.serves_fetches() && loaded_version.is_some() && loaded_version < self.distributed_version
+        });
+        let (holders, leases) = (loading.map(|(id, _)| *id).collect(), &mut self.membership.leases);
+        leases.set_holders(now, Work::Load, &holders);
+        for (id, expiry) in leases.list_expired(now, Work::Load, |_, wait| wait.unwrap_or_default()) {
+            if self.membership.leases.record_miss(expiry) {
+                self.record_delayed_version(now, chain, id);
+            } else if expiry.exceeds_limit(2, Duration::ZERO)
+                || self.health.get_fault(id) == Some(Fault::SlowEvaluation)
+            {
+                self.health.record_missed_lease(now, id);
+            }
+        }
+    }
+
+    /// Moves the batches of the workers that are late with the first pass of the next version's round.
+    pub(super) fn enforce_evaluation_leases(&mut self, now: Duration, chain: &Chain) {
+        for (id, is_subtracting) in self.aggregation.evaluation.enforce_leases(now, chain, &mut self.membership) {
+            self.add_notice(id, Notice::MissedDeadline);
+            // Subtractions can take several passes, so they are never the second delay that cordons a worker.
+            if is_subtracting {
+                self.late_workers.delayed_versions.remove(&id);
+            }
+            self.record_delayed_version(now, chain, id);
+        }
+    }
+
+    /// One delay can have its cause in the holder of a blob, so only one in each of two consecutive rounds cordons the worker `id`.
+    fn record_delayed_version(&mut self, now: Duration, chain: &Chain, id: WorkerId) {
+        let (version, delayed_versions) = (chain.get_next_version(), &mut self.late_workers.delayed_versions);
+        delayed_versions.retain(|_, earlier| earlier.0 + 1 >= version.0);
+        if delayed_versions.insert(id, version).is_some_and(|earlier| earlier < version) {
+            self.health.record_missed_lease(now, id);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Links that answer pings, and carry large messages slowly.
+
+use duet_control::Fault;
+use duet_protocol::Party;
+use duet_transport::Role;
+
+use crate::network::Bottleneck;
+use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS};
+use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
+use crate::system::get_time;
+use crate::topology::NodeId;
+use crate::trace::create_report;
+
+/// One of the helper's four workers has 0.5 Mbit/s. In the control it has none, because its links are cut.
+#[test]
+fn a_worker_with_a_slow_network_card_delays_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let (link, worker) = (CappedLink::new(62_500), NodeId::new(Party::Helper, Role::Worker, 0));
+        let options = Options { catalog_rows: 20_000, ..Options::default() };
+        let mut scenario = Scenario::start_with_carrier(directory, options, move |endpoint, call| {
+            let side_index =
+                [endpoint.source == worker, call.address == worker.get_address()].iter().position(|is_end| *is_end);
+            let is_capped = has_trigger && get_time().as_secs() >= 10 && endpoint.source.get_address() != call.address;
+            link.send_call(endpoint, call, side_index.filter(|_| is_capped))
+        });
+        scenario.run_for(10);
+        if !has_trigger {
+            scenario.cut_links(&[worker], &scenario.world.topology.nodes.clone());
+        }
+        scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// Phones and control calls share the card too. In the control it is fast.
+#[test]
+fn a_leader_worker_with_a_slow_network_card_is_cordoned_until_it_recovers() {
+    assert_within_limit(PUBLICATION_DELAY, 5, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { catalog_rows: 20_000, ..Options::default() });
+        let worker = NodeId::new(Party::Leader, Role::Worker, 0);
+        limit_cards(&mut scenario, &[worker], if has_trigger { 250_000 } else { 125_000_000 });
+        scenario.run_for(60);
+        assert_eq!(scenario.get_cordon(worker), has_trigger.then_some(Fault::SlowEvaluation));
+        scenario.world.network.links.bottlenecks.clear();
+        scenario.run_for(40);
+        assert_eq!(scenario.get_cordon(worker), None);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// In the control the cards are four times as fast.
+#[test]
+fn workers_whose_network_cards_are_all_slow_are_not_cordoned() {
+    assert_within_limit("cordons", 0, |directory, has_trigger| {
+        let options = Options { worker_count: 6, catalog_rows: 20_000, ..Options::default() };
+        let mut scenario = Scenario::start(directory, options);
+        let workers = scenario.list_workers(Party::Helper);
+        limit_cards(&mut scenario, &workers, if has_trigger { 500_000 } else { 2_000_000 });
+        scenario.run_for(90);
+        assert!(scenario.world.checkers.lock().models.get_next_version().0 > 5, "too few rounds were published");
+        let occurrences = create_report(Default::default()).occurrences;
+        occurrences.iter().filter(|(name, _)| name.ends_with(" cordon")).map(|(_, count)| count).sum()
+    });
+}
+
+/// After 10 s, gives each of `workers` a network card of `bytes_per_second`.
+fn limit_cards(scenario: &mut Scenario, workers: &[NodeId], bytes_per_second: usize) {
+    scenario.run_for(10);
+    let nodes = &scenario.world.nodes;
+    let cards = workers.iter().map(|worker| Bottleneck::for_card(*worker, nodes.keys().copied(), bytes_per_second));
+    scenario.world.network.links.bottlenecks = cards.collect();
+}
