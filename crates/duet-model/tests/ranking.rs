@@ -225,6 +225,17 @@ fn create_arbitrary_rows(seed: u64, shift: u32) -> Vec<Row> {
     Vec::from_iter((0..70).map(|_| std::array::from_fn(|_| rng.random::<i32>() >> shift)))
 }
 
+#[test]
+fn cover_keeps_the_bias_of_its_row() {
+    let mut rows = create_rows(1_000);
+    rows.iter_mut().for_each(|row| row[BIAS_LANE] = 80);
+    assert_eq!(RankedTrack::decode_bias(&Phone::new(0, 0).settings, &rows[0]), 1.0);
+    let cover_rows =
+        Vec::from_iter((0..400).flat_map(|seed| Phone::new(seed, 0).run_session(LATE_VERSION, &rows, None)));
+    let mean = cover_rows.iter().map(|(_, row)| row[BIAS_LANE]).sum::<i32>() as f32 / cover_rows.len() as f32;
+    assert!(cover_rows.len() == 400 && (6.5..9.5).contains(&mean), "{} rows have a mean of {mean}", cover_rows.len());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

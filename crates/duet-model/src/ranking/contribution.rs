@@ -4,7 +4,7 @@ use rand::{Rng, RngExt};
 
 use crate::differential_privacy::SENSITIVITIES;
 use crate::linear::{Vector, clip_norm, normalize};
-use crate::ranking_row::{NOISY_BIAS_UNIT, get_usable_lanes};
+use crate::ranking_row::{NOISY_BIAS_UNIT, RankedTrack, get_usable_lanes};
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Row, limit_increment};
 use crate::settings::{MAX_UNIT, Settings};
 
@@ -33,9 +33,11 @@ pub(super) struct Contribution<'a> {
 }
 
 impl<'a> Contribution<'a> {
-    /// Returns a contribution to `fetched` that is noise alone.
-    pub fn sample_cover(fetched: &'a Row, rng: &mut dyn Rng) -> Self {
-        Self { fetched, signal: [0.0; DIMENSION], residual: TYPICAL_RESIDUAL * sample_normal(rng), is_uncounted: true }
+    /// Returns a contribution to `fetched` that says nothing of the listener. Like a rating's, its residual has the row's
+    /// bias as its mean, so it does not dilute that bias.
+    pub fn sample_cover(settings: &Settings, fetched: &'a Row, rng: &mut dyn Rng) -> Self {
+        let residual = RankedTrack::decode_bias(settings, fetched) + TYPICAL_RESIDUAL * sample_normal(rng);
+        Self { fetched, signal: [0.0; DIMENSION], residual, is_uncounted: true }
     }
 }
 

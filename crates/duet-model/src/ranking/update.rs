@@ -98,7 +98,7 @@ impl TrainingRule for RankingRule {
                 < compute_initial_cover(settings, participation, input.cover_rows).max(policy.cover_probability)
             && let Some((index, row)) = choose_cover_row(settings, participation, input.cover_rows, rng)
         {
-            rows.push((index, encode_contribution(settings, &Contribution::sample_cover(&row, rng), rng)));
+            rows.push((index, encode_contribution(settings, &Contribution::sample_cover(settings, &row, rng), rng)));
             histories.push((index, create_history(session, Role::Cover)));
         }
         let pending = PendingUpdate { histories, session_count: session.saturating_add(1), ..Default::default() };
