@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use duet_dpf::Catalog;
 use duet_ledger::{MAX_SEGMENT_UPLOADS, SegmentId};
 use duet_protocol::{Deployment, LegacyUpload, Party, Payload, Request, RequestKind, SealingKeyId, hash_bytes};
 
@@ -43,6 +44,11 @@ impl Segment {
             borsh::from_slice(bytes.get(..PREFIX_BYTES).context("the segment is shorter than its prefix")?)?;
         ensure!(version == FORMAT_VERSION, "the segment has format version {version}, expected {FORMAT_VERSION}");
         Ok(Self { id: SegmentId { epoch, hash: hash_bytes(&bytes) }, bytes })
+    }
+
+    /// Returns the offset of upload `index` in a new segment.
+    pub(crate) fn locate_upload(catalog: &Catalog, index: usize) -> usize {
+        PREFIX_BYTES + index * Request::get_stored_length(catalog)
     }
 
     /// Returns the encoding of each upload.

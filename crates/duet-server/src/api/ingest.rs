@@ -9,6 +9,7 @@ use duet_dpf::{Catalog, CheckState, Error, Party, RangeAnswer, RangeChoices, Upd
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
 use duet_protocol::{Digest, Payload, Round, Signed, Version, hash_bytes};
 
+use super::LeaseLocation;
 use super::method::{PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
 
@@ -17,9 +18,14 @@ define_methods! {
     Worker EvaluateSegment { id: SegmentId, bytes: Payload, uploads: Vec<(Version, SecretShare)>, round: Option<Round> }
         -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
     /// Helper: durably stores a segment, evaluates it into `round` and returns the first message of each upload's check.
-    /// `fingerprints` has that of the leader's range challenge for each base version.
+    /// `fingerprints` has that of the leader's range challenge for each base version. The segment is `segment`, followed
+    /// by the leased levels and then the bytes of each continuation. If a lease is unavailable, each upload has `unknown_tree`.
     Worker RelaySegment {
-        segment: Payload, tokens: Vec<String>, fingerprints: BTreeMap<Version, [u8; 16]>, round: Option<Round>
+        segment: Payload,
+        continuations: Vec<(LeaseLocation, Payload)>,
+        tokens: Vec<String>,
+        fingerprints: BTreeMap<Version, [u8; 16]>,
+        round: Option<Round>
     }
         -> Result<Vec<Result<HelperMessage, Failure>>, Failure>, callers: [PEER_WORKER], bulk: true;
     /// Helper: finishes the checks of a relayed segment, given the leader's answer to each message of [`RelaySegment`].

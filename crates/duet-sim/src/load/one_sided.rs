@@ -103,6 +103,7 @@ impl OneSidedSender {
                 // The helper evaluates the upload, and must subtract it again because no second call follows.
                 let request = RelaySegment {
                     segment: bytes,
+                    continuations: Vec::new(),
                     tokens: vec![token.into()],
                     fingerprints: [].into(),
                     round: Some(round),

@@ -81,7 +81,13 @@ impl DeviatingLeader {
         let call_helper = async || {
             let Segment { id, bytes } = Segment::new(self.ledger.get_chain().get_epoch(), [&request]);
             let (address, round) = (&self.helper_workers[0], Some(self.ledger.get_chain().get_open_round()));
-            let relay = RelaySegment { segment: bytes, tokens: vec![token.clone()], fingerprints: [].into(), round };
+            let relay = RelaySegment {
+                segment: bytes,
+                continuations: Vec::new(),
+                tokens: vec![token.clone()],
+                fingerprints: [].into(),
+                round,
+            };
             self.worker_client.call(Side::Peer, address, relay, TIMEOUT).await??[0].clone()?;
             let zero_message = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0))?;
             let finish = FinishRelay { segment: id, leader_messages: vec![Some(zero_message)] };

@@ -114,18 +114,18 @@ async fn complete_round(cluster: &TestCluster, round: u64, uploads: &[&Upload]) 
     cluster.check_round(Round(round), &updates).await;
 }
 
-fn list_nodes(cluster: &TestCluster, role: NodeRole) -> impl Iterator<Item = &Node> {
+pub fn list_nodes(cluster: &TestCluster, role: NodeRole) -> impl Iterator<Item = &Node> {
     cluster.nodes.list_nodes().iter().filter(move |node| node.id.role == role)
 }
 
-fn restart_nodes<'a>(cluster: &TestCluster, nodes: impl Iterator<Item = &'a Node>) {
+pub fn restart_nodes<'a>(cluster: &TestCluster, nodes: impl Iterator<Item = &'a Node>) {
     let nodes = Vec::from_iter(nodes);
     nodes.iter().for_each(|node| cluster.nodes.kill(node.id).unwrap());
     nodes.iter().for_each(|node| cluster.nodes.start(node.id).unwrap());
 }
 
 /// Returns the sum of the metric `name`, which includes its labels, over the workers of `party`.
-async fn sum_metric(cluster: &TestCluster, party: Party, name: &str) -> usize {
+pub async fn sum_metric(cluster: &TestCluster, party: Party, name: &str) -> usize {
     let mut sum = 0;
     for worker in list_nodes(cluster, NodeRole::Worker).filter(|node| node.id.party == party) {
         let (mut stream, mut page) = (TcpStream::connect(worker.monitor).await.unwrap(), String::new());
@@ -285,8 +285,13 @@ async fn every_helper_worker_repeats_the_same_message_after_a_restart_and_a_publ
         for worker in list_workers() {
             let relay = async || {
                 let (segment, address) = (Segment::new(0, [&upload.request]).bytes, worker.rpc.advertised.to_string());
-                let request =
-                    RelaySegment { segment, tokens: vec![upload.token.clone()], fingerprints: [].into(), round: None };
+                let request = RelaySegment {
+                    segment,
+                    continuations: Vec::new(),
+                    tokens: vec![upload.token.clone()],
+                    fingerprints: [].into(),
+                    round: None,
+                };
                 anyhow::Ok(client.call(Side::Peer, &address, request, TIMEOUT).await??.remove(0)?)
             };
             messages.push(borsh::to_vec(&wait_until_ok(relay).await).unwrap());
@@ -307,7 +312,13 @@ async fn the_helper_sends_no_choices_under_another_challenge_than_the_leaders() 
     let relay_upload = async |fingerprint: Option<[u8; 16]>| {
         let (segment, address) = (Segment::new(0, [&upload.request]).bytes, worker.rpc.advertised.to_string());
         let fingerprints = fingerprint.map(|fingerprint| (Version(0), fingerprint)).into_iter().collect();
-        let request = RelaySegment { segment, tokens: vec![upload.token.clone()], fingerprints, round: None };
+        let request = RelaySegment {
+            segment,
+            continuations: Vec::new(),
+            tokens: vec![upload.token.clone()],
+            fingerprints,
+            round: None,
+        };
         anyhow::Ok(client.call(Side::Peer, &address, request, TIMEOUT).await??.remove(0))
     };
     let mut fingerprint =

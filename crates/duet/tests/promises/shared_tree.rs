@@ -6,9 +6,12 @@ use duet_client::{
     Attempt, Error, ErrorCode, Interceptor, MemoryStorage, Phone, PreparedUpload, Rating, TrainingInput,
 };
 use duet_dpf::LANE_COUNT;
-use duet_protocol::{Request, RequestKind, Round};
+use duet_local::NodeRole;
+use duet_protocol::{Party, Request, RequestKind, Round};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::range_check::{list_nodes, restart_nodes, sum_metric};
 use crate::support::TestCluster;
 
 /// How an upload was sent.
@@ -72,6 +75,34 @@ async fn a_version_is_exact_however_the_shared_levels_of_its_uploads_arrived() {
     assert_ne!(get_tree_id(session.phone.get_outbox().await.unwrap().unwrap()), get_tree_id(first_request));
     deliver(session, &[Transfer::Whole]).await;
 
+    cluster.check_round(Round(0), &updates).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_relays_uploads_without_their_shared_levels_unless_the_helper_has_lost_them() {
+    const SESSION_COUNT: usize = 12;
+    let cluster = TestCluster::start(2 * SESSION_COUNT as u32, |options| options.workers_per_operator = 3).await;
+    let catalog = cluster.nodes.get_deployment().get_catalog();
+    let start_sessions = || join_all([(); SESSION_COUNT].map(|()| start_session(&cluster, MemoryStorage::default())));
+    let deliver = async |mut session: Session| {
+        session.phone.flush_outbox().await.unwrap();
+        (session.upload.upload_id, session.upload.rows)
+    };
+    let mut updates = join_all(start_sessions().await.into_iter().map(deliver)).await;
+    // Either shows an omission. A holder makes no call for its own levels, and a hedged call repeats a segment.
+    let count_received_bytes = async |link: &str, method: &str| {
+        let name = format!("duet_network_bytes_total{{link=\"{link}\",method=\"{method}\",direction=\"received\"}}");
+        sum_metric(&cluster, Party::Helper, &name).await
+    };
+    assert!(
+        count_received_bytes("own", "TakeLevels").await >= Request::locate_shared_levels(catalog).len()
+            || count_received_bytes("peer", "RelaySegment").await < SESSION_COUNT * Request::get_stored_length(catalog)
+    );
+
+    let sessions = start_sessions().await;
+    restart_nodes(&cluster, list_nodes(&cluster, NodeRole::Worker).filter(|node| node.id.party == Party::Helper));
+    cluster.nodes.wait_until_ready().await.unwrap();
+    updates.extend(join_all(sessions.into_iter().map(deliver)).await);
     cluster.check_round(Round(0), &updates).await;
 }
 

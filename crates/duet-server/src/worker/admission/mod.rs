@@ -2,6 +2,7 @@
 
 mod body;
 mod budget;
+mod leases;
 mod outcomes;
 mod refusals;
 mod trees;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 
 use self::body::BufferPool;
 use self::budget::{Budget, Reservation};
+use self::leases::{LeaseRecords, LeaseStore};
 use self::outcomes::OutcomeMonitor;
 use self::refusals::{RefusalLog, compute_priority};
 use self::trees::TreeCache;
@@ -56,6 +58,9 @@ pub(super) struct AdmissionControl {
     pub(super) fetch_window: Arc<Window>,
     max_relayed_requests: usize,
     pub(super) trees: TreeCache,
+    /// It has the budget of `trees`, which a helper does not use.
+    pub(super) lease_store: LeaseStore,
+    pub(super) lease_records: LeaseRecords,
 }
 
 /// An authenticated request's claim to its connection and to the memory for its body.
@@ -94,6 +99,8 @@ impl AdmissionControl {
             relays: Semaphore::new(limits.relayed_request_count),
             max_relayed_requests: limits.relayed_request_count,
             trees: TreeCache::new(limits.tree_bytes),
+            lease_store: LeaseStore::new(limits.tree_bytes),
+            lease_records: LeaseRecords::new(),
         }
     }
 

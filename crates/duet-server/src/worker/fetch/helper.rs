@@ -8,11 +8,11 @@ use duet_protocol::{MaskSecret, MaskedAnswer, RequestKind};
 
 use super::Fetcher;
 use crate::Failure;
-use crate::api::RelayFetches;
+use crate::api::{LeaseId, RelayFetches};
 use crate::worker::compute::Priority;
 
 /// The answer to each fetch of a batch, or why the whole batch has none.
-type BatchResult = Result<Vec<Result<MaskedAnswer, Failure>>, Failure>;
+type BatchResult = Result<Vec<Result<(MaskedAnswer, Option<LeaseId>), Failure>>, Failure>;
 
 impl Fetcher {
     pub(super) async fn handle_relay_fetches(self: Arc<Self>, batch: RelayFetches) -> Result<BatchResult> {
@@ -29,6 +29,7 @@ impl Fetcher {
         self.tables.request_version(version);
         self.tables.wait_for_version(version).await?;
         let table = self.tables.get_table(version)?;
+        let encodings = Vec::from_iter(fetches.iter().map(|(bytes, _)| bytes.clone()));
         let fetches = fetches.into_iter().map(|(bytes, token)| (bytes.0, token)).collect();
         let requests = self.keyring.decode_requests(RequestKind::Fetch, fetches).await;
         let (mut keys, mut secrets) = (Vec::new(), Vec::new());
@@ -47,7 +48,11 @@ impl Fetcher {
                 &mut rand::rng(),
             )
         };
-        let mask_answers = move || secrets.into_iter().map(|secret| secret.map(&mut mask_answer)).collect();
-        Ok(self.compute.run(Priority::Check, mask_answers).await)
+        let mask_answers = move |fetcher: &Self| {
+            let (store, catalog) = (&fetcher.admission.lease_store, fetcher.identity.deployment.get_catalog());
+            let fetches = secrets.into_iter().zip(encodings);
+            fetches.map(|(secret, bytes)| Ok((mask_answer(secret?), store.grant_lease(catalog, &bytes)))).collect()
+        };
+        Ok(self.compute.run_with(self, Priority::Check, mask_answers).await)
     }
 }

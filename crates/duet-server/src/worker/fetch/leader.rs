@@ -8,14 +8,14 @@ use anyhow::Result;
 use duet_control::WorkerRole;
 use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{FetchResponse, MaskedAnswer, Payload, Request, RequestKind, Version, encode};
+use duet_protocol::{FetchResponse, Payload, Request, RequestKind, Version, encode};
 use duet_transport::Side;
 use tokio::time::{Instant, timeout};
 
 use super::Fetcher;
 use super::tables::VERSION_TIMEOUT;
 use crate::Failure;
-use crate::api::{ForwardFetch, RelayFetches};
+use crate::api::{ForwardFetch, Lease, LeaseLocation, RelayFetches};
 use crate::worker::admission::BatchPermit;
 use crate::worker::batching::{Job, fail_batch, respond_to_failures};
 use crate::worker::keyring::Token;
@@ -64,15 +64,26 @@ impl Fetcher {
             return self.queue_fetch(request, token).await;
         }
         let call = ForwardFetch { request: Payload(request.as_bytes().clone()), token: token.text };
-        Ok(self.network.call_hedged(Side::Own, &servers, call).await?.1.0.into())
+        let (_, (response, lease)) = self.network.call_hedged(Side::Own, &servers, call).await?;
+        if let Some(lease) = lease {
+            self.admission
+                .lease_records
+                .record_lease(request.get_tree_id(self.identity.deployment.get_catalog()), lease);
+        }
+        Ok(response.0.into())
     }
 
-    pub(super) async fn handle_forward_fetch(self: Arc<Self>, call: ForwardFetch) -> Result<Result<Payload, Failure>> {
+    pub(super) async fn handle_forward_fetch(
+        self: Arc<Self>,
+        call: ForwardFetch,
+    ) -> Result<Result<(Payload, Option<Lease>), Failure>> {
         let answer = async {
             let _permit = self.admit_relay(1)?;
             let requests = vec![(call.request.0, call.token)];
             let (request, token) = self.keyring.decode_requests(RequestKind::Fetch, requests).await.remove(0)?;
-            self.queue_fetch(request, token).await.map(Payload::from)
+            let tree = request.get_tree_id(self.identity.deployment.get_catalog());
+            let response = self.queue_fetch(request, token).await?;
+            Ok((response.into(), self.admission.lease_records.remove_lease(tree)))
         };
         Ok(answer.await)
     }
@@ -186,16 +197,21 @@ impl Fetcher {
                 .collect(),
         };
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
-        let ((_, helper_answers), answers) = tokio::try_join!(
+        let ((holder, helper_answers), answers) = tokio::try_join!(
             self.metrics
                 .time_stage("fetch_relay", self.network.call_least_busy(Side::Peer, helpers, request, jobs.len())),
             self.metrics.time_stage("fetch_scan", self.scan_table(table, keys.clone()))
         )?;
         self.helper_version.fetch_max(version.record.version.0, Ordering::Relaxed);
-        let combine = |(answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
-            let response = FetchResponse::new((*version).clone(), answer, &helper_answer?);
+        let combine = |((answer, helper_answer), job): ((_, Result<_, Failure>), &Job)| {
+            let (catalog, (helper_answer, lease_id)) = (self.identity.deployment.get_catalog(), helper_answer?);
+            if let Some(id) = lease_id {
+                let lease = Lease::new(catalog, &job.request, LeaseLocation { holder, id });
+                self.admission.lease_records.record_lease(job.request.get_tree_id(catalog), lease);
+            }
+            let response = FetchResponse::new((*version).clone(), answer, &helper_answer);
             Ok(encode(&FetchResponse { gram: gram.clone(), ..response }))
         };
-        Ok(answers.into_iter().zip(helper_answers).map(combine).collect())
+        Ok(answers.into_iter().zip(helper_answers).zip(jobs).map(combine).collect())
     }
 }

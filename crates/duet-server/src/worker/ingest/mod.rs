@@ -10,6 +10,7 @@ mod outcome;
 mod rejection;
 mod relay;
 mod screening;
+mod shared_levels;
 mod transcript;
 mod upload;
 
@@ -105,6 +106,7 @@ impl Ingest {
             Party::Leader => router.merge(route(self, Self::handle_evaluate_segment)),
             Party::Helper => router
                 .merge(route(self, Self::handle_relay_segment))
+                .merge(route(self, Self::handle_take_levels))
                 .merge(route(self, Self::handle_finish_relay))
                 .merge(route(self, Self::handle_sign_expiry))
                 .merge(route(self, Self::handle_sign_last_listing))

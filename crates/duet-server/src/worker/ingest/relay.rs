@@ -16,11 +16,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Ingest;
+use crate::Failure;
 use crate::api::{CheckTranscript, FinishRelay, HelperMessage, Rejection, RelayResult, RelaySegment};
 use crate::worker::aggregation::SegmentKeys;
-use crate::worker::compute::Priority;
 use crate::worker::keyring::OpenedUpload;
-use crate::{Failure, Segment};
 
 /// The stored segments that await the leader's half of their checks.
 #[derive(Default)]
@@ -36,13 +35,16 @@ struct PendingRelay {
 impl Ingest {
     pub(super) async fn handle_relay_segment(
         self: Arc<Self>,
-        RelaySegment { segment, tokens, fingerprints, round }: RelaySegment,
+        RelaySegment { segment, continuations, tokens, fingerprints, round }: RelaySegment,
     ) -> Result<Result<Vec<Result<HelperMessage, Failure>>, Failure>> {
         let _slot = match self.admission.admit_relay(tokens.len()) {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
         };
-        let segment = self.compute.run(Priority::Check, || Segment::from_bytes(segment)).await?;
+        let Some(segment) = self.join_segment(segment, continuations).await.transpose()? else {
+            let failure = Failure::new(ErrorCode::UnknownTree, "the helper lacks levels that the segment omits");
+            return Ok(Ok(vec![Err(failure); tokens.len()]));
+        };
         // A receipt for a later epoch could list an upload after its HPKE key is deleted.
         if !self.view.get_status().is_ok_and(|status| segment.id.epoch <= status.epoch + MAX_EPOCH_LEAD) {
             return Ok(Err(Failure::new(ErrorCode::Unavailable, "a helper worker is behind the ledger")));

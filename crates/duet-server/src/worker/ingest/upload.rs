@@ -176,11 +176,11 @@ impl Ingest {
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let tokens = jobs.iter().map(|job| job.token.get_helper_token()).collect();
         let fingerprints = self.list_fingerprints(&base_versions).await?;
-        let relay = RelaySegment { segment: segment.bytes.clone(), tokens, fingerprints, round };
+        let relay =
+            RelaySegment { segment: segment.bytes.clone(), continuations: Vec::new(), tokens, fingerprints, round };
         let (checks, messages) = tokio::try_join!(
             self.metrics.time_stage("upload_evaluation", self.store_and_evaluate(&segment, uploads, round)),
-            self.metrics
-                .time_stage("upload_relay", self.network.call_least_busy(Side::Peer, helpers, relay, jobs.len()))
+            self.metrics.time_stage("upload_relay", self.relay_segment(helpers, relay, jobs))
         )?;
         self.metrics.time_stage("upload_checks", self.finish_checks(segment.id, jobs, checks, messages)).await
     }

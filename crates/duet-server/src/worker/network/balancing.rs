@@ -34,7 +34,8 @@ impl Network {
     where
         M: Method<Response = Result<T, Failure>> + Clone,
     {
-        let choice_count = candidates.iter().take(CHOICE_COUNT).take_while(|info| self.is_healthy(side, info)).count();
+        let choice_count =
+            candidates.iter().take(CHOICE_COUNT).take_while(|info| self.is_healthy(side, info.get_id())).count();
         if request_count >= MIN_BALANCED_REQUESTS && choice_count > 1 {
             let index = self.find_least_busy(side, &candidates[..choice_count], request_count as u32).await;
             candidates[..=index].rotate_right(1);
@@ -43,8 +44,8 @@ impl Network {
     }
 
     /// A worker that fails every batch at once has no backlog.
-    fn is_healthy(&self, side: Side, worker: &WorkerInfo) -> bool {
-        self.get_routes(side).borrow().is_healthy(self.get_time(), worker.get_id())
+    pub(crate) fn is_healthy(&self, side: Side, worker: WorkerId) -> bool {
+        self.get_routes(side).borrow().is_healthy(self.get_time(), worker)
     }
 
     /// Returns the index of the one of `choices` that would finish a batch of `request_count` requests first.
