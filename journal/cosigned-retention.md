@@ -26,7 +26,7 @@ A new policy applies in the block that holds the agreement. Other parameters wai
 minimum size. Full disks take no uploads, so the change that frees them would have waited for ever.
 
 A change of its own kind, without a round, was rejected. Records and the audit count one round for each sequence number.
-The cost: while a first change waits for its round, no second one can be agreed, so a retention that was not lowered far enough needs more disk space.
+A second change of the retention [joins the one that waits](abandoning-lost-data.md#parameters-behind-a-waiting-change).
 
 ## The upgrade
 
@@ -65,8 +65,3 @@ On its small disks it refused uploads until both had lowered the retention.
 - That the co-signed set alone protects every blob from a checkpoint with gaps. A new test showed that the parts of a reversal were garbage while their
   manifest or their entry awaited the backfill, as in 0.4.0. They no longer are.
 - That a changed state hash in a test of rules 2 came from this change. The test's fixture had hashed the wire version.
-
-## Giving up a lost file
-
-Only an administrator knows that a disk will not return. A command for that would add versions to `RetentionState`, and apply in
-`Execution::change_retention` like a new policy. Every answer that says "deleted" derives from `Chain::get_listed_versions` or `Chain::is_model_retained`.

@@ -6,7 +6,7 @@
 
 **Cause.** A list that the primary has seen is never logged as missing.
 
-**Not fixed.** The loss is beyond the three disks that are promised, and no answer is safe for every case that looks the same.
+**No automatic fix.** The loss is beyond the three disks that are promised, and no answer is safe for every case that looks the same.
 
 One attempt let a list be logged as missing whenever no registered worker of either operator had it. On real processes the retry then got `lists_deleted`, as intended.
 But so did a retry whose list was intact on one stopped worker, and that phone would drop an upload whose ack exists. Every earlier list also counts as deleted with a missing one.
@@ -18,7 +18,7 @@ the same answer. A final answer is false in the second, and a timeout only selec
 
 A log of every disk that ever held a list was rejected without a trial. It would decide only the case in which all those disks run and have each lost the file, which is the case of the test.
 It would not decide the loss of disks, nor any list from before an upgrade, a restore or a recovery. It would also need a record for each lost list, and a commit before a new disk stores one.
-Only an administrator knows that a disk will not return, and no command states that. Lowering the retention of lists at both operators ends the wait, but deletes all earlier lists too.
+Only an administrator knows that a disk will not return, and states that with [`duet abandon`](abandoning-lost-data.md).
 
-**Tests.** `a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost` is expected to fail.
+**Tests.** `a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost` runs that command.
 `a_retry_gets_no_final_answer_while_the_last_holder_of_its_list_is_down` passes, and failed with the attempt.

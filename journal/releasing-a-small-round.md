@@ -17,5 +17,5 @@ the helper keeps from running fast. The state has 8 more bytes under rules 4.
 The phones chose their signal share from the `min_round_size` that was in force, and cannot be asked again. So the released size is not below the safe minimum of that share.
 A round with fewer uploads than that still waits, which is the privacy promise and not a fault.
 
-**What stays.** A restore releases nothing, because its administrators have approved no small sum. The chain holds one unpublished change, so an agreed restore also keeps
-a lower minimum from being agreed. A queue of changes would lift that, but the records' change counts and the garbage collection of restored rows assume one.
+**What stays.** A restore releases nothing, because its administrators have approved no small sum. A lower minimum that is agreed afterwards
+[joins the waiting restore](abandoning-lost-data.md#parameters-behind-a-waiting-change).

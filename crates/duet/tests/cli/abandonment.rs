@@ -1,5 +1,7 @@
 //! `duet abandon`, after every copy of some data is lost.
 
+mod drill;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
