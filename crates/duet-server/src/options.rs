@@ -2,9 +2,11 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use duet_protocol::{Deployment, Party};
 use duet_transport::Tls;
+use tokio::sync::SetOnce;
 
 /// The options of every node.
 pub struct NodeOptions {
@@ -22,6 +24,8 @@ pub struct NodeOptions {
     pub address: String,
     /// The local address of outgoing connections.
     pub source_address: Option<IpAddr>,
+    /// Set to stop the node. A worker first answers the requests of phones, and a primary transfers its leadership.
+    pub stop_signal: Arc<SetOnce<()>>,
 }
 
 /// The further options of a worker.

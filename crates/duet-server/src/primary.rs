@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use duet_control::TIMING;
 use duet_io::{Backoff, retry};
-use duet_transport::{Client, RpcError, Side};
+use duet_protocol::Payload;
+use duet_transport::{Client, Method, Role, RpcError, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::api::{GetReplicaStatus, PrimaryMethod, WaitForPrimacy};
+use crate::api::{GetReplicaStatus, PrimaryMethod, PrimaryProxyCall, WaitForPrimacy};
 
 /// Longer than a coordinator holds a [`WaitForPrimacy`] call.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,8 +25,10 @@ pub struct PrimaryClient {
     client: Client,
     side: Side,
     addresses: Vec<String>,
-    /// The address of the coordinator that last claimed to be the primary.
-    primary: watch::Sender<Option<String>>,
+    /// The addresses of the workers that are asked to carry the calls if no coordinator answers as the primary.
+    proxies: parking_lot::Mutex<Vec<String>>,
+    /// The coordinator that last claimed to be the primary, or a proxy that reaches it.
+    primary: watch::Sender<Option<(Role, String)>>,
     search_lock: Mutex<()>,
     /// Held by the one call that looks for a successor.
     successor_lock: Mutex<()>,
@@ -42,6 +45,7 @@ impl PrimaryClient {
             client,
             side,
             addresses,
+            proxies: Default::default(),
             primary: watch::Sender::new(None),
             search_lock: Mutex::new(()),
             successor_lock: Mutex::new(()),
@@ -53,19 +57,20 @@ impl PrimaryClient {
     /// Sends `request` once. `call_timeout` includes the search for the primary.
     pub async fn call<M: PrimaryMethod>(&self, request: M, call_timeout: Duration) -> Result<M::Output, RpcError> {
         let deadline = Instant::now() + call_timeout;
-        let address = &timeout_at(deadline, self.find_primary()).await.map_err(|_| self.create_search_error())?;
+        let route @ (_, address) =
+            &timeout_at(deadline, self.find_route()).await.map_err(|_| self.create_search_error())?;
         let mut primary = self.primary.subscribe();
         let result = tokio::select! {
-            result = self.client.call(self.side, address, request, deadline - Instant::now()) => {
+            result = self.send_request(route, request, deadline - Instant::now()) => {
                 result.and_then(|output| output.ok_or_else(|| RpcError::NotSent(format!("{address} is not the primary"))))
             }
-            _ = primary.wait_for(|primary| primary.as_ref().is_some_and(|other| other != address)) => {
+            _ = primary.wait_for(|primary| primary.as_ref().is_some_and(|other| other != route)) => {
                 Err(RpcError::NoAnswer(format!("{address} is no longer the primary")))
             }
-            never = self.watch_for_successor(address) => match never {},
+            never = self.watch_for_successor(route) => match never {},
         };
         if matches!(result, Err(RpcError::NotSent(_) | RpcError::NoAnswer(_))) {
-            self.primary.send_if_modified(|primary| primary.take_if(|current| current == address).is_some());
+            self.primary.send_if_modified(|primary| primary.take_if(|current| current == route).is_some());
         } else {
             self.answer_time.send_replace(Instant::now());
         }
@@ -86,36 +91,65 @@ impl PrimaryClient {
         self.primary.send_replace(None);
     }
 
-    /// Waits for a primary, and returns its address. A search asks all coordinators at once, so an unresponsive one delays
-    /// nothing.
-    pub(crate) async fn find_primary(&self) -> String {
-        let _guard = self.search_lock.lock().await;
-        if let Some(primary) = self.primary.borrow().clone() {
-            return primary;
+    pub(crate) fn set_proxies(&self, addresses: Vec<String>) {
+        *self.proxies.lock() = addresses;
+    }
+
+    /// A proxy uses no second proxy, so a call cannot go in a circle.
+    pub(crate) async fn handle_proxy_call(&self, call: PrimaryProxyCall) -> Result<Payload, RpcError> {
+        let (role, address) = self.find_route().await;
+        if role != Role::Coordinator {
+            return Err(RpcError::NotSent("the proxy has no link to the primary either".into()));
         }
-        self.search_coordinators(None).await
+        let timeout = Duration::from_millis(call.timeout_ms);
+        self.client
+            .call_encoded((self.side, role), &address, &call.method_name, call.request.0, timeout)
+            .await
+            .map(Payload)
+    }
+
+    /// Waits for a primary, and returns its address or that of a proxy.
+    pub(crate) async fn find_primary(&self) -> String {
+        self.find_route().await.1
+    }
+
+    /// A search asks all coordinators at once, so an unresponsive one delays nothing.
+    async fn find_route(&self) -> (Role, String) {
+        let _guard = self.search_lock.lock().await;
+        if let Some(route) = self.primary.borrow().clone() {
+            return route;
+        }
+        let route = tokio::select! {
+            biased;
+            route = self.search_coordinators(None) => route,
+            route = self.search_proxies() => route,
+        };
+        self.primary.send_replace(Some(route.clone()));
+        route
     }
 
     /// Asks the other coordinators whether one has taken over, whenever the primary at `address` has answered no call for a
-    /// while. Finding one ends every call to the old primary, which may be unable to say that its term is over.
-    async fn watch_for_successor(&self, address: &str) -> Infallible {
+    /// while. Finding one ends every call to the old primary, which may be unable to say that its term is over. The calls
+    /// through a proxy end in the same way, as soon as the primary answers directly.
+    async fn watch_for_successor(&self, (role, address): &(Role, String)) -> Infallible {
         sleep(SUSPICION_DELAY).await;
         let _guard = self.successor_lock.lock().await;
+        let mut answer_time = self.answer_time.subscribe();
+        let is_proxied = *role != Role::Coordinator;
         loop {
-            let mut answer_time = self.answer_time.subscribe();
-            let suspicion_time = *answer_time.borrow_and_update() + SUSPICION_DELAY;
+            let suspicion_time = *answer_time.borrow_and_update() + SUSPICION_DELAY * u32::from(!is_proxied);
             let search = async {
                 sleep_until(suspicion_time).await;
-                self.search_coordinators(Some(address)).await
+                self.primary.send_replace(Some(self.search_coordinators(Some(address)).await));
             };
             tokio::select! {
-                _ = answer_time.changed() => {}
-                _ = search => return std::future::pending().await,
+                _ = answer_time.changed(), if !is_proxied => {}
+                () = search => return std::future::pending().await,
             }
         }
     }
 
-    async fn search_coordinators(&self, excluded_address: Option<&str>) -> String {
+    async fn search_coordinators(&self, excluded_address: Option<&str>) -> (Role, String) {
         // The other operator's status is not readable. An unlisted address may be another name of `excluded_address`.
         let accepts_unlisted = self.side == Side::Own && excluded_address.is_none();
         let probe = async |index: usize| {
@@ -134,8 +168,43 @@ impl PrimaryClient {
         let indices = (0..self.addresses.len()).filter(|index| Some(&*self.addresses[*index]) != excluded_address);
         let mut probes: FuturesUnordered<_> = indices.map(probe).collect();
         let Some(primary) = probes.next().await else { return std::future::pending().await };
-        self.primary.send_replace(Some(primary.clone()));
-        primary
+        (Role::Coordinator, primary)
+    }
+
+    /// Returns a proxy that reaches the primary. The coordinators have [`SUSPICION_DELAY`] to answer first.
+    async fn search_proxies(&self) -> (Role, String) {
+        loop {
+            sleep(SUSPICION_DELAY).await;
+            let probe = async |address| {
+                let route = (Role::Worker, address);
+                (self.send_request(&route, WaitForPrimacy {}, PROBE_TIMEOUT).await == Ok(true)).then_some(route)
+            };
+            let mut probes = FuturesUnordered::from_iter(self.proxies.lock().clone().into_iter().map(probe));
+            while let Some(result) = probes.next().await {
+                let Some(route) = result else { continue };
+                tracing::warn!(proxy = route.1, "calling the primary through another worker");
+                return route;
+            }
+        }
+    }
+
+    async fn send_request<M: Method>(
+        &self,
+        (role, address): &(Role, String),
+        request: M,
+        timeout: Duration,
+    ) -> Result<M::Response, RpcError> {
+        if *role == Role::Coordinator {
+            return self.client.call(self.side, address, request, timeout).await;
+        }
+        let call = PrimaryProxyCall {
+            method_name: M::NAME.into(),
+            request: borsh::to_vec(&request).expect("writing to a vector succeeds").into(),
+            timeout_ms: timeout.as_millis() as u64,
+        };
+        let response = self.client.call(self.side, address, call, timeout).await??;
+        borsh::from_slice(&response)
+            .map_err(|error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}")))
     }
 
     /// Returns the address at `index` if that coordinator is the primary, or becomes it within a second. Otherwise, with

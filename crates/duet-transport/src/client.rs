@@ -104,16 +104,16 @@ impl Client {
         })
     }
 
-    /// Like [`Self::call`], for a proxy, which passes on a request to a worker and its response without decoding them.
+    /// Like [`Self::call`], for a proxy, which passes on a request to a node with `role` and its response without decoding them.
     pub async fn call_encoded(
         &self,
-        side: Side,
+        (side, role): (Side, Role),
         address: &str,
         method_name: &str,
         request: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, RpcError> {
-        let destination = Destination { side, role: Role::Worker, address: address.to_owned(), is_bulk: true };
+        let destination = Destination { side, role, address: address.to_owned(), is_bulk: true };
         self.send(destination, (method_name, "proxied"), [request].into(), timeout).await
     }
 

@@ -15,6 +15,9 @@ define_methods! {
     /// The target sees a worker of the same operator either way, so a proxy gives the caller no further rights.
     Worker ProxyCall { is_peer: bool, target: WorkerId, method_name: String, request: Payload, timeout_ms: u64 }
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
+    /// Sends an encoded request to the primary, for a caller that reaches no coordinator that is the primary.
+    Worker PrimaryProxyCall { method_name: String, request: Payload, timeout_ms: u64 }
+        -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
     /// Executes the encoded request of a [`CoordinatorProxyCall`] with the rights of a worker of this operator.
     Worker ProxiedCall { method_name: String, request: Payload } -> Result<Payload, RpcError>, callers: [COORDINATOR], bulk: true;
     /// Sends `call` to this operator's worker at `address`, for a caller that has neither a link to it nor a worker as a proxy.

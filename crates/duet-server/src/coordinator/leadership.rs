@@ -11,7 +11,7 @@ use duet_transport::{Client, Padding, Router, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{CheckIn, CheckInWithHelper, GetFitness};
 use crate::check_in::{Clock, read_system_clock};
@@ -78,6 +78,18 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         let helpers = join_all(self.helper_addresses.iter().map(|address| self.check_in_with_helper(address)));
         tokio::join!(self.run_ticks(stall_monitor), self.run_clock(), siblings, helpers);
         Ok(())
+    }
+
+    /// Transfers the leadership of a primary that is about to stop, which saves the timeout of an election.
+    pub(super) async fn resign_leadership(&self) {
+        let has_successor = || self.replica.get_primary_address().is_some_and(|address| address != self.address);
+        let transfer = async {
+            let is_transferring = self.replica.transfer_leadership(None).await.is_ok();
+            while is_transferring && !has_successor() {
+                sleep(TIMING.retry_delay).await;
+            }
+        };
+        _ = timeout(TIMING.handover_delay / 2, transfer).await;
     }
 
     /// Returns the impairments of each coordinator that has any.

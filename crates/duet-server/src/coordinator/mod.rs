@@ -50,6 +50,7 @@ use duet_control::{DeviceLimiter, EpochMeter};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
 use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
+use futures::FutureExt;
 use leadership::LeadershipMonitor;
 use listings::Listings;
 pub use min_height::write_min_height;
@@ -67,14 +68,14 @@ use crate::{Monitor, NodeOptions, PrimaryClient};
 
 const PRIMACY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Runs a coordinator until its disk or its listener fails.
+/// Runs a coordinator until it is stopped, or its disk or its listener fails.
 pub async fn run_coordinator(
     options: NodeOptions,
     policy: Policy,
     secret: OperatorSecret,
     monitor: Monitor,
 ) -> Result<()> {
-    let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = options;
+    let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address, stop_signal } = options;
     anyhow::ensure!(
         secret.derive_public_keys() == deployment.get_profile(party).keys,
         "the operator secret does not belong to the profile of the {party:?}"
@@ -93,6 +94,7 @@ pub async fn run_coordinator(
     tokio::select! {
         result = serve_rpc(listener, tls, router) => result,
         result = coordinator.run(&stall_monitor, &monitor) => result,
+        () = stop_signal.wait().then(|_| coordinator.leadership.resign_leadership()) => Ok(()),
     }
 }
 

@@ -15,7 +15,7 @@ use crate::api::{Forward, ForwardedMethod};
 use crate::primary::retry_call;
 use crate::worker::Network;
 
-/// The most gateways that a worker tries before it calls the primary itself.
+/// The most gateways that a worker tries before it calls the primary itself, and the most proxies for those calls.
 const MAX_CANDIDATE_COUNT: usize = 3;
 /// A primary can serve this many workers directly, and that route is the surest when bulk transfers congest the
 /// gateways. Each multiple of it adds one candidate.
@@ -41,6 +41,9 @@ impl Uplink {
     }
 
     pub(crate) fn set_directory(&self, directory: &WorkerDirectory) {
+        let successors = directory.rotate_members(directory.locate_member(self.id));
+        let proxies = successors.filter(|member| member.id != self.id && member.is_active()).take(MAX_CANDIDATE_COUNT);
+        self.direct.set_proxies(proxies.map(|member| member.info.address.clone()).collect());
         let mut candidates = self.candidates.lock();
         let find_earlier = |id| candidates.iter().copied().find(|(other, _)| *other == id).unwrap_or((id, None));
         *candidates = rank_gateways(directory, self.id).into_iter().map(find_earlier).collect();

@@ -39,6 +39,7 @@ mod problem;
 mod record_pages;
 mod release_log;
 mod session;
+mod shutdown;
 mod storage;
 mod utilization;
 mod view;
@@ -90,9 +91,9 @@ use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
 /// A serving table, an accumulator, and the next of either.
 const CATALOG_BUFFER_COUNT: usize = 3;
 
-/// Runs a worker until a listener fails, or the rule in force requires more memory than it has.
+/// Runs a worker until it is stopped, a listener fails, or the rule in force requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
-    let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address } = node;
+    let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address, stop_signal } = node;
     let phone_limits = Limits::derive(&options.resources, deployment.get_parameters(), options.thread_count)?;
     let Limits { connection_count, body_bytes, tree_bytes, relayed_request_count } = phone_limits;
     tracing::info!(
@@ -135,6 +136,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     if let Some(error) = memory_error {
         loops.spawn(fail_on_wide_rows(shared.view.clone(), error));
     }
+    let (https_router, wait_until_idle) = shutdown::refuse_after_stop(https_router, stop_signal);
+    loops.spawn(wait_until_idle);
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
     loops.spawn(serve_https(https_listener, tls, https_router, connection_count));
     loops.join_next().await.expect("the set has tasks")?
@@ -321,6 +324,9 @@ impl Worker {
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
+                .merge(route(&shared.uplink.direct, |primary, call| async move {
+                    Ok(primary.handle_proxy_call(call).await)
+                }))
                 .merge(route(&shared.recorder, LedgerRecorder::handle_store_record))
                 .merge(route(&model_recorder, ModelRecorder::handle_get_model))
                 .merge(network.create_router())

@@ -82,6 +82,22 @@ fn both_operators_keep_the_same_zone_of_a_split() {
     assert_within_limit(PUBLICATION_GAP, 25, |directory, has_trigger| measure_zone_split(directory, has_trigger, true));
 }
 
+/// The worker reaches every other worker, and none of its coordinators, so a change of primary cannot help it.
+#[test]
+fn a_worker_reaches_its_primary_through_a_proxy() {
+    assert_within_limit("workers that have timed out", 0, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options::default());
+        scenario.run_for(10);
+        let workers = scenario.list_workers(Party::Leader);
+        if has_trigger {
+            scenario.cut_links(&workers[..1], &scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator));
+        }
+        scenario.run_for(40);
+        let checkers = scenario.world.checkers.lock();
+        (workers.len() - checkers.statuses[Party::Leader as usize].as_ref().unwrap().workers.len()) as u64
+    });
+}
+
 /// Cuts the workers' links between two zones, in which each operator has three and two workers. `is_mirrored` puts the
 /// operators' larger sides in different zones, and `should_block_phones` keeps the phones out for the first 15 s of the split.
 /// Returns the most seconds without a publication after those.

@@ -8,6 +8,7 @@ mod signals;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use duet_config::{Operator, get_party_name, split_address};
@@ -18,6 +19,9 @@ use self::logging::{FLUSH_TIMEOUT, LogArguments};
 pub use self::resources::measure_resources;
 use crate::operator::ConfigArgument;
 use crate::runtime;
+
+/// The longest time that a node takes to end its work after SIGTERM. It is the limit of a request on a fast link.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options that tell one node from the others of its operator.
 #[derive(clap::Args)]
@@ -110,18 +114,31 @@ impl NodeArguments {
         if operator.get_config().allow_unsafe_settings {
             tracing::warn!("allow_unsafe_settings is on; use this deployment for development only");
         }
-        runtime::run_until_signal(thread_count, async {
+        let stop_signal = options.stop_signal.clone();
+        let shutdown = async {
+            _ = stop_signal.set(());
+            tokio::time::sleep(STOP_TIMEOUT).await;
+        };
+        let run = async {
             signals::ignore_stray_signals()?;
             let listener = duet_transport::bind_listener(self.monitor_listen)?;
             let client = Client::new(options.tls.clone(), options.source_address);
             let admin = Admin::new(client, options.deployment.clone(), options.party);
+            // The port closes at the signal, so that a load balancer sends no more phones.
+            let serve_monitoring = monitoring::serve(listener, monitor.clone(), admin, options.party);
+            let serve_monitoring = async {
+                tokio::select! {
+                    result = serve_monitoring => Some(result),
+                    _ = stop_signal.wait() => None,
+                }
+            };
             tokio::select! {
-                result = monitoring::serve(listener, monitor.clone(), admin, options.party) => result,
+                Some(result) = serve_monitoring => result,
                 result = monitoring::watch_credential(options.tls.clone(), monitor.clone()) => result,
                 result = serve(&operator, options, monitor) => result,
             }
-        })
-        .map(|_| ())
+        };
+        runtime::run_with_shutdown(thread_count, run, shutdown).map(drop)
     }
 
     fn load_options(&self, operator: &Operator, role: Role) -> Result<NodeOptions> {
@@ -135,6 +152,7 @@ impl NodeArguments {
             listen: self.listen.unwrap_or_else(|| choose_listen_address(&self.identity.address, port)),
             address: self.identity.address.clone(),
             source_address: self.source_address,
+            stop_signal: Default::default(),
         })
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use duet_control::{Fault, Member, Route, TIMING, WorkerDirectory, WorkerId, WorkerInfo};
 use duet_protocol::Payload;
 use duet_protocol::http::ErrorCode;
-use duet_transport::{Method, RpcError, Side};
+use duet_transport::{Method, Role, RpcError, Side};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -142,7 +142,10 @@ impl Network {
         let send = async {
             let address = self.find_address(link, self.get_state(link).get_route() == Some(Route::Socket))?;
             let timeout = Duration::from_millis(timeout_ms);
-            self.client.call_encoded(side, &address, &method_name, request.0, timeout).await.map(Payload)
+            self.client
+                .call_encoded((side, Role::Worker), &address, &method_name, request.0, timeout)
+                .await
+                .map(Payload)
         };
         Ok(send.await)
     }

@@ -2,31 +2,12 @@
 
 use std::sync::Arc;
 
-use duet_protocol::Party;
 use duet_server::api::RelaySegment;
-use duet_transport::{Method, Role, Side};
+use duet_transport::{Method, Side};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
-
-/// The worker reaches every other worker, and none of its coordinators, so a change of primary cannot help it.
-#[test]
-#[ignore = "known issue"]
-#[should_panic(expected = "workers that have timed out")]
-fn a_worker_reaches_its_primary_through_a_proxy() {
-    assert_within_limit("workers that have timed out", 0, |directory, has_trigger| {
-        let mut scenario = Scenario::start(directory, Options::default());
-        scenario.run_for(10);
-        let workers = scenario.list_workers(Party::Leader);
-        if has_trigger {
-            scenario.cut_links(&workers[..1], &scenario.world.topology.list_nodes(Party::Leader, Role::Coordinator));
-        }
-        scenario.run_for(40);
-        let checkers = scenario.world.checkers.lock();
-        (workers.len() - checkers.statuses[Party::Leader as usize].as_ref().unwrap().workers.len()) as u64
-    });
-}
 
 /// A relay that is repeated or times out uses the link for nothing. The control has fewer phones than the link can carry.
 #[test]
