@@ -27,6 +27,8 @@ pub enum AggregationEvent {
     PartEnded(PartId, Option<Digest>),
     /// The worker has computed these blobs. It repeats its latest version's builds after each registration.
     Built(Box<ShardBuild>, Verification),
+    /// Two passes have given different totals for one row, so some worker of either operator has erred.
+    PassesContradicted,
     /// A sum of all accumulators of the round has this hash, which is not the plan's.
     SumMismatched(Round, MultisetHash),
     /// Answers [`AggregationCommand::VerifyAccumulator`]: the accumulator needs a subtraction before it can be read.
@@ -48,6 +50,7 @@ impl AggregationEvent {
             | Self::TotalRequested(_)
             | Self::PartEnded(..)
             | Self::Built(..)
+            | Self::PassesContradicted
             | Self::SumMismatched(..) => None,
         }
     }
@@ -73,7 +76,7 @@ pub enum AggregationCommand {
     /// discards it.
     VerifyAccumulator(Round, MultisetHash),
     /// Evaluates these uploads in a further pass.
-    EvaluatePart(PartId, Arc<Vec<UploadSet>>),
+    EvaluatePart(PartId, Arc<Vec<StoredBatch>>),
     /// Drops the round's accumulator with all assignments to it, because its batches go to other accumulators.
     DiscardAccumulator(Round),
     /// Answers [`AggregationEvent::SumMismatched`]: the co-signed batches do have this hash, and the plan's is wrong.
@@ -89,6 +92,16 @@ pub struct Assignment {
     pub batch_index: u32,
     /// The batch's uploads.
     pub uploads: UploadSet,
+}
+
+/// One batch to evaluate in a further pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredBatch {
+    /// The batch's uploads.
+    pub uploads: UploadSet,
+    /// A worker that stores their segment, if possible not the part's first. A lookup for each segment would take longer than
+    /// its evaluation.
+    pub holder: Option<WorkerId>,
 }
 
 /// The batches, by their index in the round, that one worker's accumulator holds or will hold.
@@ -125,6 +138,11 @@ impl FurtherPass {
     /// from the lanes in exactly that upload's rows, and a deviating leader can list such an upload in any round.
     pub fn accepts_legacy_uploads(&self) -> bool {
         self.kind == PassKind::Replicated && self.shards.values().all(RowWidths::are_all_32_bits)
+    }
+
+    /// Returns the number of rows in all shards.
+    pub fn count_rows(&self) -> usize {
+        self.shards.values().map(RowWidths::count_rows).sum()
     }
 
     /// Returns whether this pass yields the total that `query` asks for.

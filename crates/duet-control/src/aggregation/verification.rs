@@ -49,11 +49,12 @@ impl ShardVerifier {
         self.next_pass.as_ref().map(|(kind, widths)| (*kind, &widths[..]))
     }
 
-    /// Opens and tests the totals of the next pass. After an error nothing has changed.
+    /// Opens and tests the totals of the next pass, and returns whether they contradict an earlier pass, as they do only
+    /// after a hardware error. After an error nothing has changed.
     ///
     /// # Panics
     /// If no pass is needed.
-    pub fn handle_totals(&mut self, leader_total: &[u8], helper_total: &[u8]) -> Result<(), Error> {
+    pub fn handle_totals(&mut self, leader_total: &[u8], helper_total: &[u8]) -> Result<bool, Error> {
         let (kind, widths) = self.next_pass.clone().expect("a pass is needed");
         let mut opened = leader_total.to_vec();
         combine_totals(&widths, &mut opened, Sign::Minus, helper_total)?;
@@ -66,12 +67,13 @@ impl ShardVerifier {
             let offset = if is_zero { 0 } else { self.totals.len() };
             self.totals.extend_from_slice(if is_zero { &[] } else { bytes });
             let total = RowTotal::decode(width, bytes);
-            is_contradicted |= row
-                .latest
-                .is_some_and(|earlier| !total.is_congruent(&decode_total(&self.totals, earlier), earlier.1.min(width)));
+            let earlier = row.latest.map(|earlier| (decode_total(&self.totals, earlier), earlier.1.min(width)));
+            is_contradicted |= earlier.is_some_and(|(earlier, common_width)| {
+                !total.is_congruent(&earlier, common_width)
+                    || kind != PassKind::Replicated && total.checksum != earlier.checksum
+            });
             // A wider pass that finds the same lanes has not explained why the row failed.
-            let may_have_wrapped =
-                row.latest.is_none_or(|earlier| decode_total(&self.totals, earlier).lanes != total.lanes);
+            let may_have_wrapped = earlier.is_none_or(|(earlier, _)| earlier.lanes != total.lanes);
             let verdict = match total.compute_residual() {
                 _ if kind == PassKind::Replicated => Verdict::Verified,
                 0 => Verdict::Verified,
@@ -84,7 +86,7 @@ impl ShardVerifier {
         }
         self.totals.shrink_to_fit();
         self.plan_next_pass(kind, is_contradicted);
-        Ok(())
+        Ok(is_contradicted)
     }
 
     /// Returns a finished verifier, if the predicted pass has failed only in rows that [`RowTotal::correct_wraps`] corrects.
@@ -257,6 +259,20 @@ mod tests {
         totals[0].checksum ^= 1 << 41;
         let (_, passes) = verify_shard(&totals, vec![Width::Bits8; totals.len()], |_, _, _| {});
         assert_eq!(passes[1..], [Widened, Replicated].map(|kind| (kind, vec![(0, Width::Bits32)])));
+    }
+
+    #[test]
+    fn an_error_in_a_lane_or_a_checksum_is_a_contradiction_and_a_wrap_is_none() {
+        for (flipped_byte, expected) in [(None, false), (Some(5), true), (Some(20), true)] {
+            let mut verifier = ShardVerifier::new(Predicted, vec![Width::Bits8]);
+            let results = [flipped_byte, None].map(|flipped_byte| {
+                let mut total = Vec::new();
+                sum_updates(0, &[700]).encode(verifier.get_next_pass().unwrap().1[0].unwrap(), &mut total);
+                flipped_byte.into_iter().for_each(|index| total[index] ^= 1);
+                verifier.handle_totals(&total, &vec![0; total.len()]).unwrap()
+            });
+            assert_eq!(results, [false, expected], "flipped_byte={flipped_byte:?}");
+        }
     }
 
     #[test]

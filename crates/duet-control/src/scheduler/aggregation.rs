@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_ledger::{BlobId, Chain};
+use duet_ledger::Chain;
 use duet_protocol::{Round, Secret, Version};
 
 use super::build::Build;
@@ -13,14 +13,20 @@ use super::evaluation::Evaluation;
 use super::leases::Work;
 use super::membership::Membership;
 use super::mismatch::Mismatches;
+use super::partition::partition_batches;
 use super::passes::Passes;
 use super::storage::Storage;
 use super::timeline::{Phase, Timeline};
-use crate::aggregation::{AggregationCommand, AggregationEvent, MultisetHash, ReducePlan, Source, UploadSet};
+use crate::aggregation::{
+    AggregationCommand, AggregationEvent, FURTHER_PASS_SLICE_COUNT, MultisetHash, PassKind, ReducePlan, Source,
+    UploadSet,
+};
 use crate::{WorkerCommand, WorkerId};
 
 /// One error shows in each pass that it affects, so a worker's wrong results for one version count once in this time.
 const INCIDENT_DURATION: Duration = Duration::from_secs(30);
+/// After a contradiction, further passes follow the first pass for this many versions, so that a faulty worker is named.
+const DIAGNOSIS_VERSION_COUNT: u64 = 128;
 
 pub(super) struct Aggregation {
     multiset_key: Secret,
@@ -37,6 +43,8 @@ pub(super) struct Aggregation {
     pub(super) finished_timeline: Option<Timeline>,
     /// When each worker's last wrong result for the next version was counted.
     incident_times: BTreeMap<WorkerId, Duration>,
+    /// The first version whose further passes may be spread over all workers.
+    first_spread_version: Version,
 }
 
 impl Aggregation {
@@ -52,6 +60,7 @@ impl Aggregation {
             timeline: Timeline::default(),
             finished_timeline: None,
             incident_times: BTreeMap::new(),
+            first_spread_version: Version(0),
         }
     }
 
@@ -107,6 +116,9 @@ impl Aggregation {
                 }
             }
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
+            AggregationEvent::PassesContradicted => {
+                self.first_spread_version = Version(self.build.get_version().0 + DIAGNOSIS_VERSION_COUNT);
+            }
             AggregationEvent::SumMismatched(round, hash) => {
                 if self.plan.as_ref().is_some_and(|plan| plan.round == round) {
                     self.mismatches.record_report(worker, hash);
@@ -162,10 +174,11 @@ impl Aggregation {
 
     /// Returns the phase of a publication whose batches are all assigned.
     fn get_phase(&self, unbuilt_shards: &BTreeSet<u32>) -> Phase {
-        match self.plan.as_ref().and_then(|plan| plan.running_passes.first()) {
+        match self.passes.list_running_passes().map(|pass| pass.kind).max() {
             _ if unbuilt_shards.is_empty() => Phase::Attestation,
-            Some(None) => Phase::FirstPass,
-            Some(Some(_)) => Phase::FurtherPass,
+            _ if self.plan.as_ref().is_some_and(|plan| plan.running_passes.contains(&None)) => Phase::FirstPass,
+            Some(PassKind::Replicated) => Phase::ReplicatedPass,
+            Some(_) => Phase::WidenedPass,
             None if self.passes.has_requests() => Phase::Requests,
             None => Phase::Sums,
         }
@@ -187,12 +200,8 @@ impl Aggregation {
             (self.passes, self.plan) = (Passes::new(round), None);
             membership.broadcast_command(WorkerCommand::SetPasses(Arc::default()));
         }
-        if self.passes.are_passes_due(now, self.timeline.get_start_time().unwrap_or(now), unbuilt_shards)
-            && let Some(partition) = self.partition_batches(round, chain, storage, membership)
-        {
-            membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(
-                self.passes.start_passes(&self.multiset_key, partition),
-            )));
+        if self.passes.are_passes_due(now, self.timeline.get_start_time().unwrap_or(now), unbuilt_shards) {
+            self.start_passes(now, (round, unbuilt_shards), (chain, storage), membership);
         }
         self.passes.assign_parts(now, membership, copy_count);
         let plan = self.update_plan(round, chain, membership);
@@ -244,27 +253,27 @@ impl Aggregation {
         self.plan.insert(plan).clone()
     }
 
-    /// Groups the batches of `round` by the worker that has them in the first pass or, failing that, by one that stores
-    /// them. Returns `None` if no worker is available.
-    fn partition_batches(
-        &self,
-        round: Round,
-        chain: &Chain,
-        storage: &Storage,
-        membership: &Membership,
-    ) -> Option<BTreeMap<WorkerId, Vec<UploadSet>>> {
-        let workers = membership.list_active_ids();
-        let mut partition = BTreeMap::<WorkerId, Vec<UploadSet>>::new();
-        for (index, uploads) in list_batches(chain, round).enumerate() {
-            let find_holder = || {
-                let holders = storage.get_holders(&BlobId::Segment(uploads.segment));
-                let candidates = if holders.is_empty() { &workers } else { holders };
-                candidates.iter().copied().min_by_key(|worker| partition.get(worker).map(Vec::len))
-            };
-            let worker = self.evaluation.find_worker(round, index).or_else(find_holder)?;
-            partition.entry(worker).or_default().push(uploads);
+    /// Starts the requested passes of `round` for which the workers have memory.
+    fn start_passes(
+        &mut self,
+        now: Duration,
+        (round, unbuilt_shards): (Round, &BTreeSet<u32>),
+        (chain, storage): (&Chain, &Storage),
+        membership: &mut Membership,
+    ) {
+        let max_row_count = match membership.list_active().any(|worker| worker.load.lacks_memory_for_wide_rows) {
+            true => chain.get_deployment().get_parameters().catalog_rows as usize / FURTHER_PASS_SLICE_COUNT,
+            false => usize::MAX,
+        };
+        if membership.list_active().next().is_none() || !self.passes.make_room(now, max_row_count, unbuilt_shards) {
+            return;
         }
-        Some(partition)
+        let add_evaluator = |(index, uploads)| (uploads, self.evaluation.find_worker(round, index));
+        let batches = Vec::from_iter(list_batches(chain, round).enumerate().map(add_evaluator));
+        let may_spread = self.build.get_version() >= self.first_spread_version;
+        let partition = partition_batches(&batches, may_spread, storage, membership);
+        let passes = self.passes.start_passes(&self.multiset_key, partition, max_row_count);
+        membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(passes)));
     }
 }
 

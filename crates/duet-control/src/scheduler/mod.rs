@@ -15,6 +15,7 @@ mod leases;
 mod losses;
 mod membership;
 mod mismatch;
+mod partition;
 mod passes;
 mod placement;
 mod progress;

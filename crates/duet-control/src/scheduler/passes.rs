@@ -1,8 +1,8 @@
 //! Runs the further passes of a sealed round.
 //!
 //! Workers ask for the totals that they or the other operator need. A pass reads every upload again however few rows it
-//! has, so the requests of all shards are gathered into one. Its parts follow the first pass's accumulators, whose workers
-//! store most of their segments.
+//! has, so the requests of all shards are gathered into one. If its accumulators would exceed a worker's memory, the shards are
+//! instead taken in slices, one after another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use duet_protocol::{Digest, Round, Secret};
 use super::leases::{Work, count_late_workers};
 use super::membership::Membership;
 use crate::aggregation::{
-    AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, TotalQuery, UploadSet, Vote,
+    AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, StoredBatch, TotalQuery, Vote,
 };
 use crate::{WorkerCommand, WorkerId};
 
@@ -24,6 +24,9 @@ const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before the first pass they wait as long as the round's sums had taken, up to this. A slow shard would otherwise cost
 /// every worker a second pass.
 const MAX_FIRST_GATHER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A finished slice makes room for the next after this long, even if some of its shards have not got their totals. Two
+/// operators with different slices would otherwise wait for each other.
+const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time between two attempts at one part, once one has failed or two have disagreed.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -39,11 +42,13 @@ pub(super) struct Passes {
 struct PassWork {
     pass: Arc<FurtherPass>,
     parts: Vec<PartWork>,
+    /// When a result last arrived.
+    result_time: Duration,
 }
 
 struct PartWork {
     multiset_hash: MultisetHash,
-    batches: Arc<Vec<UploadSet>>,
+    batches: Arc<Vec<StoredBatch>>,
     /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
     first_worker: WorkerId,
     attempt_count: usize,
@@ -88,6 +93,7 @@ impl Passes {
         if !was_running {
             return Vec::new();
         }
+        work.result_time = now;
         let contradicts_itself = part.vote.record_result(worker, digest);
         let wrong_workers: Vec<_> = part.vote.list_wrong_results().map(|(worker, _)| *worker).collect();
         wrong_workers.iter().for_each(|worker| _ = part.vote.remove_result(*worker));
@@ -110,8 +116,7 @@ impl Passes {
 
     /// Returns the passes that have an undecided part.
     pub(super) fn list_running_passes(&self) -> impl Iterator<Item = &FurtherPass> {
-        let is_running = |work: &&PassWork| work.parts.iter().any(|part| part.vote.find_winner().is_none());
-        self.passes.iter().filter(is_running).map(|work| &*work.pass)
+        self.passes.iter().filter(|work| work.is_running()).map(|work| &*work.pass)
     }
 
     /// Returns whether a request waits for its pass to start.
@@ -127,20 +132,51 @@ impl Passes {
         self.has_requests() && (now >= self.request_time + timeout || unbuilt_shards.is_subset(&requested()))
     }
 
-    /// Turns the requests into passes whose parts are `partition`, and returns all passes so far.
+    /// Returns whether [`Self::start_passes`] may be called. If the passes so far and the requests together have more than
+    /// `max_row_count` rows, it first drops those passes, as soon as their totals have been computed.
+    pub(super) fn make_room(&mut self, now: Duration, max_row_count: usize, unbuilt_shards: &BTreeSet<u32>) -> bool {
+        let row_counts = self.passes.iter().map(|work| work.pass.count_rows());
+        if row_counts.chain(self.requests.iter().map(|query| query.widths.count_rows())).sum::<usize>() <= max_row_count
+        {
+            return true;
+        }
+        let requested_shards = BTreeSet::from_iter(self.requests.iter().map(|query| query.shard_index));
+        let is_used = |work: &PassWork| {
+            let is_awaited = |index| unbuilt_shards.contains(index) && !requested_shards.contains(index);
+            // A total that only the other operator awaits shows in no build.
+            let timeout = if work.pass.shards.keys().any(is_awaited) { SLICE_TIMEOUT } else { GATHER_TIMEOUT };
+            work.is_running() || now < work.result_time + timeout
+        };
+        if !self.passes.iter().any(is_used) {
+            self.passes.clear();
+        }
+        self.passes.is_empty()
+    }
+
+    /// Turns the first requests, with up to `max_row_count` rows but at least one shard, into passes whose parts are
+    /// `partition`. Returns all passes.
     pub(super) fn start_passes(
         &mut self,
         multiset_key: &Secret,
-        partition: BTreeMap<WorkerId, Vec<UploadSet>>,
+        partition: BTreeMap<WorkerId, Vec<StoredBatch>>,
+        max_row_count: usize,
     ) -> Vec<Arc<FurtherPass>> {
-        let hash_part = |(worker, batches): (_, Vec<_>)| {
-            (worker, MultisetHash::from_uploads(multiset_key, batches.iter().copied()), Arc::new(batches))
+        let hash_part = |(worker, batches): (_, Vec<StoredBatch>)| {
+            let uploads = batches.iter().map(|batch| batch.uploads);
+            (worker, MultisetHash::from_uploads(multiset_key, uploads), Arc::new(batches))
         };
         let partition: Vec<_> = partition.into_iter().map(hash_part).collect();
-        while let Some(kind) = self.requests.first().map(|query| query.kind) {
+        let mut row_count = 0;
+        let fits = |query: &TotalQuery| {
+            let is_first = row_count == 0;
+            row_count += query.widths.count_rows();
+            is_first || row_count <= max_row_count
+        };
+        let mut requests = Vec::from_iter(self.requests.extract_if(.., fits));
+        while let Some(kind) = requests.first().map(|query| query.kind) {
             // Two requests for one shard differ only after a hardware error, and go into separate passes.
             let mut shards = BTreeMap::new();
-            self.requests.retain(|query| {
+            requests.retain(|query| {
                 query.kind != kind || *shards.entry(query.shard_index).or_insert(query.widths.clone()) != query.widths
             });
             let create_part =
@@ -156,6 +192,7 @@ impl Passes {
             self.passes.push(PassWork {
                 pass: Arc::new(FurtherPass::new(self.round, kind, shards)),
                 parts: partition.iter().map(create_part).collect(),
+                result_time: Duration::ZERO,
             });
         }
         self.passes.iter().map(|work| work.pass.clone()).collect()
@@ -213,6 +250,10 @@ impl Passes {
 }
 
 impl PassWork {
+    fn is_running(&self) -> bool {
+        self.parts.iter().any(|part| part.vote.find_winner().is_none())
+    }
+
     /// A widened part needs no vote, so its digest is known while its first worker still evaluates it.
     fn list_sources(&self) -> Option<Vec<Source>> {
         let get_source = |part: &PartWork| {

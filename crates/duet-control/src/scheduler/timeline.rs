@@ -14,8 +14,10 @@ pub(super) enum Phase {
     Sums,
     /// Some shards have requested a further pass, and wait for the others' totals.
     Requests,
-    /// A further pass is evaluated.
-    FurtherPass,
+    /// A widened pass is evaluated.
+    WidenedPass,
+    /// A replicated pass is evaluated.
+    ReplicatedPass,
     /// Every shard is built. The copies and the other operator's attestation remain.
     Attestation,
 }

@@ -16,6 +16,7 @@ mod late_workers;
 mod leadership;
 mod leases;
 mod links;
+mod partition;
 mod passes;
 mod pauses;
 mod pending;

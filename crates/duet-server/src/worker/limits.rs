@@ -9,7 +9,8 @@ use crate::Resources;
 const MIB: u64 = 1 << 20;
 /// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit.
 const BASE_MEMORY_BYTES: u64 = 448 * MIB;
-/// Two serving tables of 117 bytes a row, two accumulators of mostly 80, and the widths and sums that go with them.
+/// A serving table of 117 bytes a row, two accumulators of up to 144 with their layouts, and a slice of a further pass. The
+/// second table takes the memory of an accumulator.
 const MEMORY_BYTES_PER_ROW: u64 = 500;
 /// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
 /// replicated one), their layouts, and the totals that the other operator has yet to read.
@@ -95,6 +96,9 @@ pub(super) fn compute_spare_bytes(resources: &Resources, parameters: &Parameters
 
 #[cfg(test)]
 mod tests {
+    use duet_control::aggregation::FURTHER_PASS_SLICE_COUNT;
+    use duet_dpf::Width;
+
     use super::*;
 
     const ROWS: u32 = 2_000_000;
@@ -133,27 +137,24 @@ mod tests {
         assert_eq!(derive_limits(wide_bytes, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
     }
 
-    mod known_issues {
-        use duet_dpf::Width;
-
-        use super::*;
-
-        /// The sum leaves out the layouts, the totals and everything that does not depend on the catalog.
-        #[test]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "less than its tables and accumulators")]
-        fn the_minimum_memory_covers_a_further_pass_over_the_whole_catalog() {
-            const SERVING_ROW_BYTES: usize = 117;
-            let parameters = Parameters { catalog_rows: 20_000_000, ..create_parameters() };
-            let row_bytes =
-                2 * SERVING_ROW_BYTES + 2 * Width::Bits8.get_total_bytes() + Width::Bits32.get_total_bytes();
-            let memory_bytes = row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
-            let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters, 1);
-            assert!(
-                result.is_err(),
-                "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators"
-            );
-        }
+    /// A worker evaluates two parts of a replicated pass. The sum leaves out what does not depend on the catalog.
+    #[test]
+    fn the_minimum_memory_covers_a_further_pass_over_the_whole_catalog() {
+        const SERVING_ROW_BYTES: usize = 117;
+        const LAYOUT_ROW_BYTES: usize = 20;
+        // A layout has a width and a location for every row of the catalog.
+        const SPARSE_LAYOUT_ROW_BYTES: usize = 5;
+        let [steady_bytes, first_round_bytes] = [
+            2 * (SERVING_ROW_BYTES + Width::Bits8.get_total_bytes()),
+            SERVING_ROW_BYTES + 2 * Width::Bits16.get_total_bytes(),
+        ];
+        let part_bytes = (Width::Bits32.get_total_bytes() + LAYOUT_ROW_BYTES).div_ceil(FURTHER_PASS_SLICE_COUNT)
+            + SPARSE_LAYOUT_ROW_BYTES;
+        let row_bytes = steady_bytes.max(first_round_bytes) + 2 * (LAYOUT_ROW_BYTES + part_bytes);
+        let parameters = Parameters { catalog_rows: 20_000_000, ..create_parameters() };
+        let memory_bytes = BASE_MEMORY_BYTES + row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
+        let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters, 1);
+        assert!(result.is_err(), "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators");
     }
 
     #[test]

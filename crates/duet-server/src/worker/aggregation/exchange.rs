@@ -4,20 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::TIMING;
-use duet_control::aggregation::{PassKind, RowWidths, ShardVerifier, TotalQuery};
+use duet_control::aggregation::{AggregationEvent, PassKind, RowWidths, ShardVerifier, TotalQuery};
+use duet_control::{Event, TIMING};
 use duet_dpf::Width;
 use duet_io::Backoff;
 use duet_protocol::{Party, Round};
 use duet_transport::Side;
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 
 use super::plans::Plans;
 use super::reduce::SUM_TIMEOUT;
+use super::steps::{Step, StepLog};
 use super::totals::Totals;
 use crate::api::{GetTotal, SumError, Total};
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
+use crate::worker::events::EventQueue;
 use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared};
@@ -42,11 +45,13 @@ pub(super) struct Exchange {
     network: Arc<Network>,
     plans: Arc<Plans>,
     totals: Arc<Totals>,
+    events: Arc<EventQueue>,
+    steps: Arc<StepLog>,
     predicted_rows: Semaphore,
 }
 
 impl Exchange {
-    pub(super) fn new(shared: &Shared, plans: Arc<Plans>, totals: Arc<Totals>) -> Self {
+    pub(super) fn new(shared: &Shared, plans: Arc<Plans>, totals: Arc<Totals>, steps: Arc<StepLog>) -> Self {
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
@@ -55,6 +60,8 @@ impl Exchange {
             network: shared.network.clone(),
             plans,
             totals,
+            events: shared.events.clone(),
+            steps,
             predicted_rows: Semaphore::new(MAX_PREDICTED_ROWS),
         }
     }
@@ -101,7 +108,10 @@ impl Exchange {
         let (kind, widths) = verifier.get_next_pass().expect("a pass is needed");
         self.metrics.record_rows(kind, widths);
         let query = TotalQuery { round, shard_index, kind, widths: RowWidths::new(widths) };
-        let (own, peer) = match tokio::try_join!(self.get_own_total(&query), self.request_peer_total(&query)) {
+        let record_step = |step| self.steps.record_step(round.get_output_version(), step);
+        let own = self.get_own_total(&query).inspect(|_| record_step(Step::OwnTotal(kind)));
+        let peer = self.request_peer_total(&query).inspect(|_| record_step(Step::PeerTotal(kind)));
+        let (own, peer) = match tokio::try_join!(own, peer) {
             Err(SumError::OtherWidths) if kind == PassKind::Predicted => {
                 tracing::warn!(%round, shard_index, "an accumulator has other widths than the version records");
                 verifier.skip_predicted_pass();
@@ -110,8 +120,11 @@ impl Exchange {
             result => result?,
         };
         let [leader, helper] = if self.identity.party == Party::Leader { [own, peer] } else { [peer, own] };
+        let events = self.events.clone();
         let open_totals = move || {
-            verifier.handle_totals(&leader.totals, &helper.totals)?;
+            if verifier.handle_totals(&leader.totals, &helper.totals)? {
+                events.push(Event::Aggregation(AggregationEvent::PassesContradicted), false);
+            }
             // Both operators use these bytes, so only an error in them would make both build a wrong shard.
             ensure!(
                 kind != PassKind::Replicated

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::aggregation::{AggregationEvent, FurtherPass, PartId, PassKind, UploadSet};
+use duet_control::aggregation::{AggregationEvent, FurtherPass, PartId, PassKind, StoredBatch, UploadSet};
 use duet_control::{Event, Fault};
 use duet_dpf::{Evaluator, Layout, Sign, UPDATE_BATCH_SIZE, Width};
 use duet_protocol::{Digest, Round, hash_bytes};
@@ -28,7 +29,9 @@ use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::view::wait_for_value;
 use crate::worker::{Identity, Shared};
 
-/// The segments that are read and opened while a batch of keys is evaluated.
+/// The groups of batches that are read and opened while one is evaluated. Each has up to [`UPDATE_BATCH_SIZE`] keys.
+const LOADING_GROUP_COUNT: usize = 2;
+/// The segments of one group that are read at once.
 const LOAD_CONCURRENCY: usize = 4;
 
 pub(super) struct FurtherPasses {
@@ -73,7 +76,7 @@ impl FurtherPasses {
     }
 
     /// Evaluates `batches` and reports the result, unless the pass is withdrawn first.
-    pub(super) async fn run_part(self: Arc<Self>, id: PartId, batches: Arc<Vec<UploadSet>>) {
+    pub(super) async fn run_part(self: Arc<Self>, id: PartId, batches: Arc<Vec<StoredBatch>>) {
         let mut passes = self.plans.passes.subscribe();
         let pass = passes.borrow().iter().find(|pass| pass.id == id.pass).cloned();
         let evaluate = async { self.evaluate_part(id, pass.context("the pass is unknown")?, &batches).await };
@@ -99,6 +102,12 @@ impl FurtherPasses {
         }
     }
 
+    /// Takes the passes that the primary has announced, and drops the parts of all others.
+    pub(super) fn set_passes(&self, passes: Arc<Vec<Arc<FurtherPass>>>) {
+        self.parts.send_modify(|parts| parts.retain(|_, part| passes.iter().any(|pass| pass.id == part.id.pass)));
+        self.plans.passes.send_replace(passes);
+    }
+
     /// Drops the parts of the rounds that satisfy `predicate`.
     pub(super) fn discard_parts(&self, predicate: impl Fn(Round) -> bool) {
         self.parts.send_modify(|parts| parts.retain(|_, part| !predicate(part.pass.round)));
@@ -120,34 +129,38 @@ impl FurtherPasses {
         self: &Arc<Self>,
         id: PartId,
         pass: Arc<FurtherPass>,
-        batches: &[UploadSet],
+        batches: &[StoredBatch],
     ) -> Result<Digest> {
         let (layout_pass, multiset_key) = (pass.clone(), self.keyring.get_secrets()?.derive_multiset_key());
         let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)), multiset_key);
         let mut sum = self.compute.run_with(self, Priority::Publication, create_sum).await?;
-        let load = |uploads: &UploadSet| {
-            let (loader, uploads) = (self.loader.clone(), *uploads);
-            // A task keeps loading while this function waits for the kernel.
-            tokio::spawn(async move { anyhow::Ok((uploads, loader.load_keys(uploads).await?)) })
-        };
-        let mut loads = stream::iter(batches).map(load).buffer_unordered(LOAD_CONCURRENCY);
-        let (mut loaded, mut key_count, mut start_time) = (Vec::new(), 0, Instant::now());
-        while let Some((uploads, keys)) = loads.try_next().await?.transpose()? {
+        // A task keeps loading while this function waits for the kernel.
+        let start_load = |group| tokio::spawn(load_group(self.loader.clone(), group));
+        let mut groups = stream::iter(group_batches(batches)).map(start_load).buffer_unordered(LOADING_GROUP_COUNT);
+        let (part_start_time, mut start_time, mut kernel_duration) = (Instant::now(), Instant::now(), Duration::ZERO);
+        while let Some(group) = groups.try_next().await?.transpose()? {
             ensure!(
-                matches!(keys, LoadedKeys::Current(_)) || pass.accepts_legacy_uploads(),
+                group.iter().all(|(_, keys)| matches!(keys, LoadedKeys::Current(_))) || pass.accepts_legacy_uploads(),
                 "a legacy upload is evaluated only in a replicated pass at 32 bits"
             );
-            if key_count + uploads.count_uploads() > UPDATE_BATCH_SIZE {
-                sum = self.add_batches(sum, std::mem::take(&mut loaded)).await?;
-                let upload_count = std::mem::take(&mut key_count) as u64;
-                let duration = std::mem::replace(&mut start_time, Instant::now()).elapsed();
-                let uploads_per_second = (upload_count as f64 / duration.as_secs_f64().max(0.001)) as u64;
-                self.events.push(Event::PartAdvanced { upload_count, uploads_per_second }, false);
-            }
-            key_count += uploads.count_uploads();
-            loaded.push((uploads, keys));
+            let upload_count = group.iter().map(|(uploads, _)| uploads.count_uploads() as u64).sum();
+            let kernel_start_time = Instant::now();
+            sum = self.add_batches(sum, group).await?;
+            kernel_duration += kernel_start_time.elapsed();
+            let duration = std::mem::replace(&mut start_time, Instant::now()).elapsed();
+            let uploads_per_second = (upload_count as f64 / duration.as_secs_f64().max(0.001)) as u64;
+            self.events.push(Event::PartAdvanced { upload_count, uploads_per_second }, false);
         }
-        let sum = self.add_batches(sum, loaded).await?;
+        tracing::info!(
+            round = %pass.round,
+            kind = ?pass.kind,
+            row_count = pass.count_rows(),
+            segment_count = batches.len(),
+            upload_count = batches.iter().map(|batch| batch.uploads.count_uploads()).sum::<usize>(),
+            elapsed_ms = part_start_time.elapsed().as_millis() as u64,
+            kernel_ms = kernel_duration.as_millis() as u64,
+            "evaluated a part of a further pass"
+        );
         Ok(self.compute.run_with(self, Priority::Publication, move |passes| passes.finish_part(id, pass, sum)).await)
     }
 
@@ -209,4 +222,28 @@ impl FurtherPasses {
         first_sum.is_some_and(|first| first.try_read().is_some_and(|first| first.as_ref().is_some_and(contradicts_sum)))
             || parts.iter().any(|part| contradicts_sum(&part.sum))
     }
+}
+
+/// Divides `batches` into groups that each fit in one batch of the kernel.
+fn group_batches(batches: &[StoredBatch]) -> Vec<Vec<StoredBatch>> {
+    let (mut groups, mut key_count) = (Vec::<Vec<_>>::new(), 0);
+    for batch in batches {
+        key_count += batch.uploads.count_uploads();
+        match groups.last_mut() {
+            Some(group) if key_count <= UPDATE_BATCH_SIZE => group.push(*batch),
+            _ => {
+                groups.push(vec![*batch]);
+                key_count = batch.uploads.count_uploads();
+            }
+        }
+    }
+    groups
+}
+
+async fn load_group(loader: Arc<KeyLoader>, group: Vec<StoredBatch>) -> Result<Vec<(UploadSet, LoadedKeys)>> {
+    let load_batch = |StoredBatch { uploads, holder }| {
+        let loader = loader.clone();
+        async move { Ok((uploads, loader.load_keys(uploads, holder).await?)) }
+    };
+    stream::iter(group).map(load_batch).buffer_unordered(LOAD_CONCURRENCY).try_collect().await
 }

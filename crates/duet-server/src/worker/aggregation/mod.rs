@@ -10,6 +10,7 @@
 //! | `reduce` | Adds up the accumulators of one pass |
 //! | `totals` | Releases this operator's total of one shard |
 //! | `exchange` | Opens and verifies both operators' totals |
+//! | `steps` | Logs when the steps of this worker's builds ended |
 //! | `build` | Computes and stores the next version's shard |
 
 mod build;
@@ -21,6 +22,7 @@ mod plans;
 mod reads;
 mod reduce;
 mod segment_keys;
+mod steps;
 mod sum;
 mod throughput;
 mod totals;
@@ -42,6 +44,7 @@ use self::plans::Plans;
 use self::reduce::Reducer;
 use self::segment_keys::KeyLoader;
 pub(crate) use self::segment_keys::SegmentKeys;
+use self::steps::{Step, StepLog};
 use self::totals::Totals;
 pub(crate) use self::widths::WidthLoader;
 use crate::worker::fetch::ServingTables;
@@ -60,6 +63,7 @@ pub(crate) struct Aggregator {
     reducer: Arc<Reducer>,
     totals: Arc<Totals>,
     builder: Arc<Builder>,
+    steps: Arc<StepLog>,
 }
 
 impl Aggregator {
@@ -76,9 +80,11 @@ impl Aggregator {
         let reducer =
             Arc::new(Reducer::new(shared, network.clone(), plans.clone(), first_pass.clone(), further_passes.clone()));
         let totals = Arc::new(Totals::new(shared, network, reducer.clone(), plans.clone()));
-        let builder = Arc::new(Builder::new(shared, storage, Exchange::new(shared, plans.clone(), totals.clone())));
+        let steps = Arc::<StepLog>::default();
+        let exchange = Exchange::new(shared, plans.clone(), totals.clone(), steps.clone());
+        let builder = Arc::new(Builder::new(shared, storage, exchange));
         let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
-        Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder }
+        Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder, steps }
     }
 
     pub(crate) fn create_router(&self) -> Router {
@@ -104,7 +110,7 @@ impl Aggregator {
     }
 
     pub(crate) fn set_passes(&self, passes: Arc<Vec<Arc<FurtherPass>>>) {
-        self.plans.passes.send_replace(passes);
+        self.further_passes.set_passes(passes);
     }
 
     pub(crate) fn set_plan(&self, plan: Arc<ReducePlan>) {
@@ -118,6 +124,7 @@ impl Aggregator {
         self.further_passes.discard_rounds(is_published);
         self.totals.discard_rounds(is_published);
         self.builder.discard_totals(next_version);
+        self.steps.log_versions(next_version);
     }
 
     /// Drops all accumulators, because their uploads have gone to other workers.
@@ -133,8 +140,11 @@ impl Aggregator {
 
     /// Builds the shard `index` of `version`, unless that version is published first.
     pub(crate) async fn run_build(&self, version: Version, index: u32, base: Option<BaseShard>) -> Result<()> {
+        self.steps.record_step(version, Step::Start);
         tokio::select! {
-            result = self.builder.build_shard(version, index, base) => result,
+            result = self.builder.build_shard(version, index, base) => {
+                result.inspect(|()| self.steps.record_step(version, Step::Copies))
+            }
             _ = self.view.wait_for_status(|status| status.next_version > version) => Ok(()),
         }
     }

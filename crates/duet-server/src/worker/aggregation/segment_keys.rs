@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use duet_control::WorkerId;
 use duet_control::aggregation::UploadSet;
 use duet_dpf::{LegacyUpdateKey, UpdateKey};
 use duet_ledger::BlobId;
@@ -76,8 +77,12 @@ impl KeyLoader {
     }
 
     /// Opens all of `uploads`. The segment's hash shows that they are the bytes that were checked.
-    pub(super) async fn load_keys(self: &Arc<Self>, uploads: UploadSet) -> Result<LoadedKeys> {
-        let bytes = self.storage.load_blob(BlobId::Segment(uploads.segment), &[]).await?;
+    pub(super) async fn load_keys(
+        self: &Arc<Self>,
+        uploads: UploadSet,
+        likely_holder: Option<WorkerId>,
+    ) -> Result<LoadedKeys> {
+        let bytes = self.storage.load_blob(BlobId::Segment(uploads.segment), likely_holder.as_slice()).await?;
         let (segment, priority) = (Segment { id: uploads.segment, bytes }, Priority::Publication);
         let decode = move |loader: &Self| -> Result<Vec<(usize, StoredUpload)>> {
             let encodings = segment.split_uploads(&loader.identity.deployment)?;

@@ -255,7 +255,7 @@ impl FirstPass {
 
     async fn load_batch(self: Arc<Self>, assignment: Assignment, sum: SharedSum) {
         let Assignment { round, batch_index, uploads } = assignment;
-        let keys = self.loader.load_keys(uploads).await.and_then(LoadedKeys::into_current);
+        let keys = self.loader.load_keys(uploads, None).await.and_then(LoadedKeys::into_current);
         if let Some(accumulator) = self.state.lock().find_accumulator(round, &sum) {
             if let Err(error) = &keys {
                 tracing::warn!(%round, batch_index, error = format!("{error:#}"), "cannot load a batch");
