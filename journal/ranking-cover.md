@@ -1,6 +1,6 @@
 # What the ranking rule's cover costs, and what it does not hide
 
-Both bugs below are open, and the rule is unchanged. Every figure is from one seed.
+Both bugs below are open. Of the options, the rule has adopted only the residual's mean, and "the present rule" is the one without it. Every figure is from one seed.
 
 ## A model without new ratings degrades
 
@@ -44,8 +44,7 @@ expected value. 1.79 is the norm of a rating's signal. The anchor is the row's d
 - **A signal along the current sums** is a small change, but it also reinforces the noise that the row already has. It recovers a third of the loss at most.
 - **A signal back toward an anchor** recovers about four fifths, and is the most promising. It needs an older direction for each cover candidate, from more lanes or
   from a second version, and a rule for advancing the anchor. It also opposes what new ratings teach, which these runs cannot show.
-- **The residual's mean** is one line, and removes about two thirds of the rise in RMSE. It does nothing for NDCG. It should go in with the fix, after a run of the
-  guard's tests and of the validation splits of goodbooks-10k and the Million Song Dataset.
+- **The residual's mean** is one line, and removes about two thirds of the rise in RMSE. It does nothing for NDCG. A rating's residual has the same mean, so it also makes cover harder to recognize.
 - **Serving an earlier version** while the later ones are worse changes nothing that a phone sends. It needs a live measure of quality, and keeps no later rating. It was not tried.
 
 The five signals and the residual use only public rows, so cover still says nothing about its sender's taste. An operator can compute the same signal, however, and
