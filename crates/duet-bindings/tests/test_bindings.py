@@ -116,7 +116,7 @@ def test_cache_serves_recommendations_during_a_session(cluster: Cluster, tmp_pat
         await asyncio.sleep(0)
         rows = [track.row for track in phone.recommend_tracks(10, ratings=RATINGS)]
         assert len(rows) == 10 and not {rating.row for rating in RATINGS} & set(rows)
-        assert [track.row for track in phone.recommend_tracks(5, set(rows[:5]), RATINGS)][0] in rows[5:]
+        assert phone.recommend_tracks(5, set(rows[:5]), RATINGS)[0].row in rows[5:]
         assert rows[1] not in [track.row for track in phone.find_similar_tracks(rows[0], 1000, [rows[1]])]
         for excluded_row in (-1, 1000):
             with pytest.raises(InvalidArgumentError):

@@ -1,6 +1,15 @@
 """The Duet phone SDK: private training and recommendations."""
 
-from ._generated.duet_sdk import Ack, CacheInfo, Cancellation, DuetError, PhoneOptions, Rating, SessionReport, SimilarTrack
+from ._generated.duet_sdk import (
+    Ack,
+    CacheInfo,
+    Cancellation,
+    DuetError,
+    PhoneOptions,
+    Rating,
+    SessionReport,
+    SimilarTrack,
+)
 from ._phone import ERROR_CLASSES as _variants
 from ._phone import Phone
 

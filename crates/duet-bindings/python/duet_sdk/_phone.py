@@ -13,7 +13,16 @@ from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 from ._generated import duet_sdk as generated
-from ._generated.duet_sdk import Ack, CacheInfo, Cancellation, DuetError, PhoneOptions, Rating, SessionReport, SimilarTrack
+from ._generated.duet_sdk import (
+    Ack,
+    CacheInfo,
+    Cancellation,
+    DuetError,
+    PhoneOptions,
+    Rating,
+    SessionReport,
+    SimilarTrack,
+)
 
 if TYPE_CHECKING:
     from typing_extensions import Self
