@@ -195,7 +195,7 @@ async fn run_worker(
     let (EmbeddedWorker { rpc_router, https_router, mut loops }, monitor) = EmbeddedWorker::start_embedded(
         (id.get_party(), deployment),
         info,
-        topology.shares_damaged_copies,
+        (topology.shares_damaged_copies, topology.lacks_memory_for_wide_rows),
         client,
         Box::new(disk),
         faults,

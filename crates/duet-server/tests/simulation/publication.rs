@@ -1,6 +1,7 @@
 //! Rounds are published in time under one scripted fault. Each test also has a control run without that fault.
 
 mod corrections;
+mod slices;
 mod unusable_workers;
 
 use std::sync::{Arc, OnceLock};

@@ -64,6 +64,7 @@ pub struct Options {
     pub pass_duration: Duration,
     pub has_noise: bool,
     pub shares_damaged_copies: bool,
+    pub lacks_memory_for_wide_rows: bool,
     pub min_workers_for_roles: usize,
     /// Returns the changes that both administrators approve, given the deployment's parameters.
     pub plan_changes: fn(&Parameters) -> Vec<PlannedChange>,
@@ -82,6 +83,7 @@ impl Default for Options {
             pass_duration: Duration::from_millis(40),
             has_noise: false,
             shares_damaged_copies: false,
+            lacks_memory_for_wide_rows: false,
             min_workers_for_roles: Policy::new(1).min_workers_for_roles,
             plan_changes: |_| Vec::new(),
         }
@@ -278,6 +280,7 @@ fn create_topology(options: &Options) -> Topology {
         pass_duration: options.pass_duration,
         zone_count: options.zone_count,
         shares_damaged_copies: options.shares_damaged_copies,
+        lacks_memory_for_wide_rows: options.lacks_memory_for_wide_rows,
         ..drawn
     }
 }

@@ -67,6 +67,7 @@ pub struct Topology {
     pub zone_count: usize,
     /// Whether every worker has `--share-damaged-copies`.
     pub shares_damaged_copies: bool,
+    pub lacks_memory_for_wide_rows: bool,
 }
 
 impl Topology {
@@ -133,6 +134,7 @@ impl Topology {
             pass_duration,
             zone_count: choose(&[0, 2, 3]),
             shares_damaged_copies: false,
+            lacks_memory_for_wide_rows: false,
         }
     }
 

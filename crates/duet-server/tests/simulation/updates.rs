@@ -30,6 +30,8 @@ pub enum UpdateKind {
     ForgedRareRow,
     /// All phones make the same change to one row in every round, and it exceeds 8 bits.
     PopularRow,
+    /// 100 random rows exceed 16 bits, and one row has a false checksum.
+    Garbage,
     /// One lane of a random row wraps once at 8 bits. With `has_hits`, every lane of another row does too, half of the time.
     RareWrap {
         has_hits: bool,
@@ -94,13 +96,16 @@ impl UpdateKind {
                     rows.insert(rand::random_range(0..catalog_rows), set_counts(row));
                 }
             }
+            Self::Garbage => {
+                rows.extend((0..100).map(|_| (rand::random_range(0..catalog_rows), set_counts([1 << 20; LANE_COUNT]))))
+            }
             Self::SuddenHit => {
                 _ = rows.insert((get_time().as_secs() as u32 / 8 * 997) % catalog_rows, set_counts([100; LANE_COUNT]))
             }
         }
         let create_total = |(row_index, lanes)| {
             let mut total = RowTotal::new(lanes);
-            if self == Self::FalseChecksum && row_index == index {
+            if matches!(self, Self::FalseChecksum | Self::Garbage) && row_index == index {
                 total.checksum = total.checksum.wrapping_add(choose(&[1, 1 << 32, 1 << 63, rand::random()]));
             }
             (row_index, total)
