@@ -22,7 +22,8 @@ async def main(deployment: str, issuer_key: str, state_directory: str) -> None:
     report = await phone.run_session()
     print(f"upload {report.ack.upload_id} is in round {report.ack.round}")
 
-    for track in await phone.recommend(ratings=None, candidates=list(range(300)), count=5):
+    await phone.refresh_cache()
+    for track in phone.recommend_tracks(count=5):
         print(f"track {track.row}: {track.value:.2f}")
 
 

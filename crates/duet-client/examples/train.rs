@@ -18,8 +18,8 @@ async fn main() -> Result<()> {
     let ack = phone.run_session(&ratings).await?.ack;
     println!("upload {} is in round {}", ack.get_upload_id(), ack.get_round());
 
-    let candidates: Vec<u32> = (0..300).collect();
-    for track in phone.recommend(&ratings, &candidates, 5).await? {
+    phone.refresh_cache(&ratings, None).await?;
+    for track in phone.get_home_screen().recommend_tracks(&ratings, &[], 5)? {
         println!("track {}: {:.2}", track.row, track.value);
     }
     Ok(())
