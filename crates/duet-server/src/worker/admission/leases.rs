@@ -3,6 +3,7 @@
 //! A lease is never evicted, so the leader can rely on it unless a worker fails. The levels are public, and the upload's
 //! signature covers them, so a lost lease costs only a resend.
 
+use std::hash::Hash;
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -19,15 +20,24 @@ use crate::api::{Lease, LeaseId, LeaseLocation};
 const LEASE_DURATION: Duration = Duration::from_secs(20);
 /// The leader uses a lease for this long. The rest covers the scan that precedes its record, and the relay.
 const USABLE_DURATION: Duration = Duration::from_secs(12);
+/// A hedged relay takes the same levels again. If it missed them, its fast answer would cancel the first relay.
+const HEDGE_DURATION: Duration = Duration::from_secs(5);
 /// A miss costs three times the bytes that a lease saves, and usually has a cause that lasts.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
 /// Over 5,000 fetches a second.
 const MAX_RECORDED_LEASES: NonZero<usize> = NonZero::new(1 << 16).unwrap();
 
-/// Helper: the levels under lease, oldest first.
+/// Helper: the levels of the fetches that this worker has answered.
 pub(in crate::worker) struct LeaseStore {
     max_bytes: usize,
-    entries: Mutex<LruCache<LeaseId, (Instant, Bytes)>>,
+    entries: Mutex<StoreEntries>,
+}
+
+/// Each entry has its expiry time, and the oldest comes first.
+struct StoreEntries {
+    leased: LruCache<LeaseId, (Instant, Bytes)>,
+    /// These are evicted for new leases.
+    taken: LruCache<LeaseId, (Instant, Bytes)>,
 }
 
 /// Leader: the leases of the fetches that this worker has answered.
@@ -38,26 +48,32 @@ pub(in crate::worker) struct LeaseRecords {
 
 impl LeaseStore {
     pub(super) fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, entries: Mutex::new(LruCache::unbounded()) }
+        let entries = StoreEntries { leased: LruCache::unbounded(), taken: LruCache::unbounded() };
+        Self { max_bytes, entries: Mutex::new(entries) }
     }
 
-    /// Keeps the levels of the encoded `fetch`, unless the store is full.
+    /// Keeps the levels of the encoded `fetch`, unless the store is full of leases.
     pub(in crate::worker) fn grant_lease(&self, catalog: &Catalog, fetch: &[u8]) -> Option<LeaseId> {
         // A slice would keep the whole batch in memory.
         let levels = Bytes::copy_from_slice(fetch.get(Request::locate_shared_levels(catalog))?);
-        let (now, id, mut entries) = (Instant::now(), rand::random(), self.entries.lock());
-        while entries.peek_lru().is_some_and(|(_, (expiry_time, _))| *expiry_time <= now) {
-            entries.pop_lru();
+        let (now, id, max_count) = (Instant::now(), rand::random(), self.max_bytes / levels.len());
+        let StoreEntries { leased, taken } = &mut *self.entries.lock();
+        remove_expired(leased, now);
+        remove_expired(taken, now);
+        if leased.len() + taken.len() >= max_count {
+            taken.pop_lru()?;
         }
-        let has_space = (entries.len() + 1) * levels.len() <= self.max_bytes;
-        has_space.then(|| entries.put(id, (now + LEASE_DURATION, levels))).map(|_| id)
+        leased.put(id, (now + LEASE_DURATION, levels));
+        Some(id)
     }
 
     /// Ends the leases `ids`, and returns their levels if it has all.
     pub(in crate::worker) fn take_levels(&self, ids: &[LeaseId]) -> Option<Vec<Payload>> {
-        let mut entries = self.entries.lock();
-        let levels = Vec::from_iter(ids.iter().filter_map(|id| Some(Payload(entries.pop(id)?.1))));
-        (levels.len() == ids.len()).then_some(levels)
+        let StoreEntries { leased, taken } = &mut *self.entries.lock();
+        for (id, (_, levels)) in ids.iter().filter_map(|id| leased.pop_entry(id)) {
+            taken.put(id, (Instant::now() + HEDGE_DURATION, levels));
+        }
+        ids.iter().map(|id| Some(Payload(taken.peek(id)?.1.clone()))).collect()
     }
 }
 
@@ -76,9 +92,7 @@ impl LeaseRecords {
 
     pub(in crate::worker) fn record_lease(&self, tree: TreeId, lease: Lease) {
         let (now, mut leases) = (Instant::now(), self.leases.lock());
-        while leases.peek_lru().is_some_and(|(_, (expiry_time, _))| *expiry_time <= now) {
-            leases.pop_lru();
-        }
+        remove_expired(&mut leases, now);
         leases.put(tree, (now + USABLE_DURATION, lease));
     }
 
@@ -95,6 +109,12 @@ impl LeaseRecords {
 
     pub(in crate::worker) fn record_miss(&self) {
         *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION_DURATION);
+    }
+}
+
+fn remove_expired<K: Hash + Eq, V>(entries: &mut LruCache<K, (Instant, V)>, now: Instant) {
+    while entries.peek_lru().is_some_and(|(_, (expiry_time, _))| *expiry_time <= now) {
+        entries.pop_lru();
     }
 }
 
@@ -116,8 +136,9 @@ mod tests {
         let grant_lease = || store.grant_lease(catalog, request.as_bytes());
         let [Some(first), Some(second), None] = [(); 3].map(|()| grant_lease()) else { panic!("expected 2 leases") };
         assert!(store.take_levels(&[first]).is_some_and(|taken| *taken[0] == *levels));
-        assert!(store.take_levels(&[first]).is_none());
+        assert!(store.take_levels(&[first]).is_some(), "a hedged relay must find the levels");
         assert!(grant_lease().is_some() && grant_lease().is_none());
+        assert!(store.take_levels(&[first]).is_none());
         advance(LEASE_DURATION).await;
         assert!(grant_lease().is_some() && store.take_levels(&[second]).is_none());
         assert!(store.grant_lease(catalog, &[0; 5]).is_none());
