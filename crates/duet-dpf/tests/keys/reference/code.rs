@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::{derive_bytes, xor_bytes};
+use super::derive_bytes;
 
 static MATRIX: LazyLock<Vec<u8>> = LazyLock::new(|| derive_bytes("v3 parity matrix", &[], 48 * 340));
 
@@ -33,14 +33,12 @@ pub fn fold_slots(slots: &[u8]) -> Vec<u8> {
 }
 
 fn add_product(sum: &mut [u8], factor: u8, word: &[u8]) {
-    for (sum, unit) in sum.chunks_mut(8).zip(word.as_chunks::<8>().0) {
-        // The coefficients of a polynomial, each of which is a byte.
-        let mut product = (0..8).fold(0, |sum, power| {
-            sum ^ u128::from(u64::from_le_bytes(*unit) * u64::from(factor >> power & 1)) << (8 * power)
-        });
-        for power in (8..15).rev() {
-            product ^= ((product >> (8 * power) & 0xff) * 0x01_0000_0001_0100_0101) << (8 * (power - 8));
-        }
-        xor_bytes(sum, &product.to_le_bytes()[..8]);
+    // X^8 + X^4 + X^3 + X + 1 without its leading term, with one byte for each coefficient.
+    const MODULUS: u64 = 0x01_0100_0101;
+    for (sum, unit) in sum.as_chunks_mut().0.iter_mut().zip(word.as_chunks().0) {
+        let add_bit = |product: u64, power: u8| {
+            product << 8 ^ ((product >> 56) * MODULUS) ^ (u64::from_le_bytes(*unit) * u64::from(factor >> power & 1))
+        };
+        *sum = (u64::from_le_bytes(*sum) ^ (0..8).rev().fold(0, add_bit)).to_le_bytes();
     }
 }
