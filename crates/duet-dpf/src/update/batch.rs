@@ -40,8 +40,8 @@ pub(super) struct Batch<'a> {
 /// What the checks of a batch need.
 pub(super) struct BatchChallenges<'a> {
     pub(super) sparsity: &'a Challenge,
-    /// For each group. Groups with the same challenge are adjacent.
-    pub(super) ranges: Vec<&'a RangeChallenge>,
+    /// For each key of each group. Those of a group are the same or all without limits, and groups with the same are adjacent.
+    pub(super) ranges: Vec<&'a [&'a RangeChallenge]>,
     pub(super) tree_index: &'a TreeIndex,
 }
 
@@ -67,7 +67,9 @@ impl Batch<'_> {
     /// Returns the state of each key of each group.
     pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<CheckState>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
-        let (bucket_blocks, partial_sums) = (count_bucket_blocks(group_size), Pool::<PartialSums>::default());
+        let has_limits = challenges.ranges.iter().any(|ranges| ranges[0].has_limits());
+        let bucket_blocks = if has_limits { count_bucket_blocks(group_size) } else { 0 };
+        let partial_sums = Pool::<PartialSums>::default();
         self.evaluate_chunks(|kernel, backend| {
             let secrets = challenges.list_chunk_secrets(kernel.chunk);
             partial_sums.lend_value(|PartialSums { leaf_sums, buckets, activities, input_sums }| {
@@ -90,14 +92,18 @@ impl Batch<'_> {
         })?;
         let (partial_sums, backend) = (partial_sums.into_values(), self.backend);
         let start_check = |group: usize, index: usize, key: &UpdateKey| {
-            let (mut leaf_sums, mut sums, challenge) = ([0; 2], BucketSums::zeroed(), challenges.ranges[group]);
+            let (mut leaf_sums, challenge) = ([0; 2], challenges.ranges[group][index]);
+            let mut sums = challenge.has_limits().then(BucketSums::zeroed);
             for part in &partial_sums {
                 leaf_sums = [0, 1].map(|half| leaf_sums[half] ^ part.leaf_sums[group * group_size + index][half]);
-                add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, &mut sums);
+                if let Some(sums) = &mut sums {
+                    add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, sums);
+                }
             }
-            let comparison = Comparison::new(challenge, key, challenge.has_limits().then_some(&sums));
+            let comparison = Comparison::new(challenge, key, sums.as_ref());
             let state = challenges.sparsity.start_check(backend, key, leaf_sums, comparison);
-            sums.is_consistent().then_some(state).ok_or(Error::DamagedMemory("the range check's sums"))
+            let is_consistent = sums.as_ref().is_none_or(BucketSums::is_consistent);
+            is_consistent.then_some(state).ok_or(Error::DamagedMemory("the range check's sums"))
         };
         let states = self.groups.par_iter().enumerate().flat_map_iter(|(group, keys)| {
             keys.iter().enumerate().map(move |(index, key)| start_check(group, index, key))
@@ -162,7 +168,8 @@ impl BatchChallenges<'_> {
 
     /// Follows the last read of the challenges.
     fn verify_checksums(&self, [weight_sum, candidate_sum]: [u64; 2]) -> Result<(), Error> {
-        let mut ranges = self.ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));
+        let ranges = self.ranges.concat();
+        let mut ranges = ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));
         if !self.sparsity.is_intact(weight_sum) || !ranges.all(|run| run[0].is_intact()) {
             return Err(Error::DamagedMemory("a challenge"));
         }
@@ -179,7 +186,7 @@ impl BatchChallenges<'_> {
             first_buckets: challenge.list_first_buckets(positions.clone()),
             checked_leaves: challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf).collect(),
         };
-        let runs = self.ranges.chunk_by(|a, b| std::ptr::eq(*a, *b));
-        runs.map(|run| (run.len(), run[0].has_limits().then(|| derive_secrets(run[0])))).collect()
+        let runs = self.ranges.chunk_by(|a, b| std::ptr::eq(a[0], b[0]));
+        runs.map(|run| (run.len(), run[0][0].has_limits().then(|| derive_secrets(run[0][0])))).collect()
     }
 }

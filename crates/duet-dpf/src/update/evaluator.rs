@@ -111,7 +111,7 @@ impl Evaluator {
     }
 
     /// Starts both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
-    /// `rayon` thread pool. Only keys with the same range challenge share a vector.
+    /// `rayon` thread pool. Keys whose range challenges have limits share a vector only if the challenge is the same.
     ///
     /// # Errors
     /// As for [`accumulate`](Self::accumulate).
@@ -133,14 +133,16 @@ impl Evaluator {
         layout.verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         let mut order = Vec::from_iter(0..keys.len());
-        order.sort_by_key(|&index| std::ptr::from_ref(keys[index].1));
-        let runs = order.chunk_by(|&a, &b| std::ptr::eq(keys[a].1, keys[b].1));
-        let groups: Vec<(Vec<&UpdateKey>, &RangeChallenge)> = (runs.flat_map(|run| run.chunks(format.get_key_count())))
-            .map(|group| (group.iter().map(|&index| keys[index].0).collect(), keys[group[0]].1))
-            .collect();
+        let get_run = |&index: &usize| keys[index].1.has_limits().then_some(std::ptr::from_ref(keys[index].1));
+        order.sort_by_key(get_run);
+        let runs = order.chunk_by(|a, b| get_run(a) == get_run(b));
+        let groups: Vec<(Vec<&UpdateKey>, Vec<&RangeChallenge>)> = (runs
+            .flat_map(|run| run.chunks(format.get_key_count())))
+        .map(|group| group.iter().map(|&index| keys[index]).unzip())
+        .collect();
         let tree_index = self.get_tree_index();
-        let check_batch = |groups: &[(Vec<&UpdateKey>, &RangeChallenge)]| {
-            let (groups, ranges) = groups.iter().map(|(keys, challenge)| (keys.as_slice(), *challenge)).unzip();
+        let check_batch = |groups: &[(Vec<&UpdateKey>, Vec<&RangeChallenge>)]| {
+            let (groups, ranges) = groups.iter().map(|(keys, ranges)| (keys.as_slice(), ranges.as_slice())).unzip();
             let (chunks, sign) = match &mut accumulator {
                 Some(accumulator) => (accumulator.split_chunks(), Some(Sign::Plus)),
                 None => (layout.chunks.iter().map(|chunk| (chunk, &mut [][..])).collect(), None),

@@ -2,11 +2,11 @@
 
 use duet_dpf::{
     CheckState, CheckedRows, Error, Evaluator, KeyShares, LANE_COUNT, MAX_ROWS, Party, RangeChallenge, RangeLimits,
-    Row, RowTotal, Verdict, corrupt_update, generate_update, generate_update_from_totals,
+    Row, RowTotal, Sign, Verdict, corrupt_update, generate_update, generate_update_from_totals,
 };
 use rand::RngExt;
 
-use crate::support::{Fixture, PARTIES, create_accumulator};
+use crate::support::{Fixture, PARTIES, create_accumulator, read_all_totals};
 
 pub const LIMITS: RangeLimits = RangeLimits { embedding_norm: 56, bias: 31, count: 1, activity: 1 };
 const PUBLIC_ROW: u32 = 17;
@@ -30,6 +30,21 @@ fn backends_match_the_reference_for_mixed_challenges() {
     compare_messages(&mut fixture, &checked_rows, 17);
     // These need more vectors than one batch has.
     compare_messages(&mut Fixture::new(40), &vec![CheckedRows::All; 33], 67);
+}
+
+#[test]
+fn keys_without_limits_share_a_vector_and_keep_their_own_challenges() {
+    let mut fixture = Fixture::new(300);
+    let (evaluator, shares) = (fixture.build_fastest_evaluator(), fixture.generate_random_update());
+    let (key, challenge) = (fixture.decode_update(Party::Helper, &shares), evaluator.prepare_challenge(&[0; 32]));
+    let ranges = [None, Some(LIMITS), None, None]
+        .map(|limits| RangeChallenge::new(&fixture.catalog, &fixture.rng.random(), limits, &CheckedRows::All));
+    let list_choices = |keys: &[_]| {
+        let states = evaluator.check_keys(&challenge, keys, None).unwrap();
+        Vec::from_iter(states.iter().map(|state| borsh::to_vec(&state.create_choices()).unwrap()))
+    };
+    let keys = Vec::from_iter(ranges.iter().cycle().take(9).map(|range| (&key, range)));
+    assert_eq!(list_choices(&keys), Vec::from_iter(keys.chunks(1).flat_map(list_choices)));
 }
 
 #[test]
@@ -289,6 +304,10 @@ fn compare_messages(fixture: &mut Fixture, checked_rows: &[CheckedRows], upload_
     let (widths, pool) = (fixture.sample_widths(1.0), rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap());
     for evaluator in fixture.list_evaluators() {
         let challenge = evaluator.prepare_challenge(&[0; 32]);
+        let mut expected_totals = create_accumulator(&evaluator, &widths);
+        evaluator
+            .accumulate(&Vec::from_iter(keys.iter().map(|(key, _)| *key)), Sign::Plus, &mut expected_totals)
+            .unwrap();
         for mut accumulator in [Some(create_accumulator(&evaluator, &widths)), None] {
             let states = pool.install(|| evaluator.check_keys(&challenge, &keys, accumulator.as_mut()).unwrap());
             let actual = states.as_chunks().0.iter().map(|[leader, helper]| {
@@ -296,6 +315,7 @@ fn compare_messages(fixture: &mut Fixture, checked_rows: &[CheckedRows], upload_
                 [borsh::to_vec(&leader.answer_choices(&choices).unwrap()).unwrap(), borsh::to_vec(&choices).unwrap()]
             });
             assert!(actual.eq(expected.iter().cloned()), "{evaluator:?} {accumulator:?}");
+            assert!(accumulator.is_none_or(|totals| read_all_totals(&totals) == read_all_totals(&expected_totals)));
         }
     }
 }

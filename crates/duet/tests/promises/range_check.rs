@@ -165,6 +165,31 @@ async fn assert_round_excludes_forgeries(configure: impl FnOnce(&mut LocalOption
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rows_of_4_bits_are_exact_for_any_values_that_the_check_admits() {
+    const ROW_COUNT: u32 = 70_000;
+    let cluster = start_cluster(|options| {
+        (options.parameters.learning.rule, options.parameters.catalog_rows) = (Rule::Ranking, ROW_COUNT);
+    })
+    .await;
+    let count_rows = async |pass: &str, bits: u32| {
+        let name = format!("duet_evaluated_rows_total{{pass=\"{pass}\",bits=\"{bits}\"}}");
+        sum_metric(&cluster, Party::Leader, &name).await
+    };
+    for round in 0..2 {
+        complete_round(&cluster, round, &[]).await;
+    }
+    assert_forgeries_are_rejected(&cluster, 2, vec![forge_lane(9, ACTIVITY_LANE, 100)]).await;
+    // The checksum corrects a lane of 15. An even lane beside an odd one in its pair needs a further pass.
+    for (round, value, has_further_pass) in [(2, 15, false), (3, 2, true)] {
+        let upload = seal_rows(&cluster, &cluster.create_device(), round, forge_lane(9 + round as u32, 3, value)).await;
+        assert_eq!(cluster.send_upload(&upload).await, Round(round));
+        complete_round(&cluster, round, &[&upload]).await;
+        assert_eq!(count_rows("widened", 32).await > 0, has_further_pass, "round={round}");
+    }
+    assert!(count_rows("predicted", 4).await >= 2 * (ROW_COUNT as usize - POPULAR_ROWS.len()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_forgery_is_rejected_and_changes_nothing() {
     assert_round_excludes_forgeries(|_| {}).await;
 }

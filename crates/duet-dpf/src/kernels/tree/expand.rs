@@ -4,11 +4,12 @@ use std::mem::MaybeUninit;
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::{ROUND_COUNT, RoundKeys};
 use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
-use crate::update::{GRAPH_COUNT, LEAF_BLOCKS};
+use crate::update::{GRAPH_COUNT, LEAF_BLOCKS, PLANE_BLOCKS};
 
 /// The vectors that are encrypted together in most steps: the latency of an AES round times the number of AES units.
 pub(crate) const GROUP_VECTORS: usize = 8;
@@ -76,6 +77,17 @@ pub(crate) struct Source<'a, V> {
     pub(super) words: &'a [V; WINDOW_VECTORS],
 }
 
+/// Work that is spread between the AES rounds of an expansion, because it is too long for the processor to overlap them.
+pub(crate) trait SideTask {
+    /// Is called for each `index` below 9, in order.
+    fn run_part(&mut self, index: usize);
+}
+
+impl SideTask for () {
+    #[inline(always)]
+    fn run_part(&mut self, _: usize) {}
+}
+
 /// Repeats `$body` for each of `$count` outputs.
 macro_rules! for_each_output {
     ($output:ident < $count:ident, $body:block) => {
@@ -94,17 +106,18 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
     ) -> [V; GROUP_VECTORS] {
-        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, [blocks; NODES], blocks)
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, [blocks; NODES], blocks, &mut ())
     }
 
-    /// Like [`expand_entries`](Self::expand_entries), for the leaves of update keys.
+    /// Like [`expand_entries`](Self::expand_entries), for the leaves of update keys. Runs `task` between the rounds.
     #[inline(always)]
     pub(crate) fn expand_leaves<const NODES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
         &self,
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
+        task: &mut impl SideTask,
     ) -> [V; OUTPUTS] {
-        self.expand_and_correct::<_, _, _, GRAPH_COUNT>(entries, [blocks; NODES], blocks)
+        self.expand_and_correct::<_, _, _, GRAPH_COUNT>(entries, [blocks; NODES], blocks, task)
     }
 
     /// Returns one child for each of `entries`, which are results of [`Entry::select_child`].
@@ -118,7 +131,18 @@ impl<V: Vector> Source<'_, V> {
         for node in 0..GROUP_VECTORS {
             counters[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
         }
-        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0])
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0], &mut ())
+    }
+
+    /// Prefetches the two payloads of a leaf's pair `pair`, without their first planes.
+    #[inline(always)]
+    pub(crate) fn prefetch_payloads(&self, entry: &Entry, pair: usize) {
+        for table in 2 * pair..2 * pair + 2 {
+            let blocks = &locate_vectors(self.words, entry.words[table])[PLANE_BLOCKS..];
+            for line in 0..size_of_val(blocks) / CACHE_LINE_BYTES {
+                V::prefetch(blocks.as_ptr().wrapping_byte_add(line * CACHE_LINE_BYTES));
+            }
+        }
     }
 
     #[inline(always)]
@@ -139,6 +163,7 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; NODES],
         counters: [[usize; BLOCKS]; NODES],
         blocks: [usize; BLOCKS],
+        task: &mut impl SideTask,
     ) -> [V; OUTPUTS] {
         const { assert!(OUTPUTS == NODES * BLOCKS && CONTROL_BITS * OUTPUTS <= 4 * (ROUND_COUNT - 1)) };
         let term_count = CONTROL_BITS * OUTPUTS;
@@ -151,6 +176,7 @@ impl<V: Vector> Source<'_, V> {
                 let (node, block) = (output / BLOCKS, output % BLOCKS);
                 self.apply_round(&entries[node], &mut outputs[node * BLOCKS..], block, counters[node][block], round, keys);
             });
+            task.run_part(round - 1);
             unroll!(offset in [0, 1, 2, 3] {
                 let term = term_count * (round - 1) / (ROUND_COUNT - 1) + offset;
                 if term < term_count * round / (ROUND_COUNT - 1) {

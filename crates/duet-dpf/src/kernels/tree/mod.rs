@@ -12,7 +12,7 @@ mod prefetch;
 
 pub(crate) use self::expand::Entry;
 use self::expand::WINDOW_VECTORS;
-pub(super) use self::expand::{GROUP_VECTORS, Source};
+pub(super) use self::expand::{GROUP_VECTORS, SideTask, Source};
 pub(crate) use self::format::{GroupFormat, KeyKind};
 pub(crate) use self::pack::{KeyParts, PackKeys};
 pub(crate) use self::plan::{Subtree, SubtreePlanner, pad_entries};

@@ -14,10 +14,49 @@ pub(super) const FIELD_BLOCKS: usize = TILE_LEAVES / 2;
 /// Covers the latency of main memory for the totals.
 const PREFETCH_DISTANCE_TILES: usize = 4;
 
+/// The blocks of each half of a leaf at 32 bits; see [`join_half_leaf`].
+pub(super) const HALF_BLOCKS: [[usize; 9]; 2] =
+    [[0, 2, 4, 6, 8, 10, 12, 14, HEAD_BLOCK], [1, 3, 5, 7, 9, 11, 13, 15, TAIL_BLOCK]];
+
+/// Yields the shares of the leaves of one tile after another.
+pub(super) trait TileSource<V> {
+    /// Precedes the reads of each tile.
+    fn start_tile(&mut self, tile: &[Entry; TILE_LEAVES]);
+    /// Returns `blocks` of each of the `LEAVES` leaves of `tile` from `first_leaf`.
+    fn read_blocks<const LEAVES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
+        &self,
+        tile: &[Entry; TILE_LEAVES],
+        first_leaf: usize,
+        blocks: [usize; BLOCKS],
+    ) -> [V; OUTPUTS];
+    /// Returns all ones for each key of format version 2.
+    fn get_version_2_mask(&self) -> V;
+}
+
+impl<V: Vector> TileSource<V> for Source<'_, V> {
+    #[inline(always)]
+    fn start_tile(&mut self, _: &[Entry; TILE_LEAVES]) {}
+
+    #[inline(always)]
+    fn read_blocks<const LEAVES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
+        &self,
+        tile: &[Entry; TILE_LEAVES],
+        first_leaf: usize,
+        blocks: [usize; BLOCKS],
+    ) -> [V; OUTPUTS] {
+        self.expand_leaves(&tile.as_chunks::<LEAVES>().0[first_leaf / LEAVES], blocks, &mut ())
+    }
+
+    #[inline(always)]
+    fn get_version_2_mask(&self) -> V {
+        Source::get_version_2_mask(self)
+    }
+}
+
 /// Also fills `activities`.
 #[inline(always)]
 pub(super) fn add_leaves<V: Vector>(
-    source: &Source<V>,
+    source: &mut impl TileSource<V>,
     chunk: &Chunk,
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
@@ -39,7 +78,7 @@ pub(super) fn add_leaves<V: Vector>(
 /// `width` is a constant at each call.
 #[inline(always)]
 fn add_tiles<V: Vector>(
-    source: &Source<V>,
+    source: &mut impl TileSource<V>,
     width: Width,
     entries: &[Entry],
     totals: &mut [V],
@@ -57,6 +96,7 @@ fn add_tiles<V: Vector>(
         }
         let (heads, embeddings) =
             tile.split_at_mut(tile_vectors - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
+        source.start_tile(entries);
         add_embeddings(source, width, entries, embeddings, &mut ends, prefetcher);
         let [checksums, low_halves] = separate_halves(ends[0]);
         if let Some(activities) = activities {
@@ -71,7 +111,7 @@ fn add_tiles<V: Vector>(
 /// Adds lanes 0 to 63. Stores each leaf's head block in `ends` and, at 32 bits, its tail block.
 #[inline(always)]
 fn add_embeddings<V: Vector>(
-    source: &Source<V>,
+    source: &impl TileSource<V>,
     width: Width,
     entries: &[Entry; TILE_LEAVES],
     totals: &mut [V],
@@ -85,7 +125,7 @@ fn add_embeddings<V: Vector>(
             for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, first_head, c, d, second_head] =
-                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, HEAD_BLOCK]);
+                    source.read_blocks::<2, _, _>(entries, 2 * index, [0, 1, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
                 add_skewed_shares::<V, 1, _>([a, b, c, d], &mut totals[index * step_vectors / 2..]);
             }
@@ -94,7 +134,7 @@ fn add_embeddings<V: Vector>(
             for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, c, d, first_head, e, f, g, h, second_head] =
-                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, 2, 3, HEAD_BLOCK]);
+                    source.read_blocks::<2, _, _>(entries, 2 * index, [0, 1, 2, 3, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
                 add_skewed_shares::<V, 1, _>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
@@ -103,7 +143,7 @@ fn add_embeddings<V: Vector>(
             for index in 0..TILE_LEAVES {
                 prefetcher.prefetch_step();
                 let planes: [V; 9] =
-                    source.expand_leaves(std::array::from_ref(&entries[index]), [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                    source.read_blocks::<1, _, _>(entries, index, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];
                 add_skewed_shares::<V, 2, _>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
@@ -116,7 +156,8 @@ fn add_embeddings<V: Vector>(
                 let mut halves = [[[V::zeroed(); 2]; 4]; 2];
                 unroll!(half in [0, 1] {
                     prefetcher.prefetch_step();
-                    (halves[half], ends[half][index]) = expand_half_leaf(source, &entries[index], half);
+                    let planes = source.read_blocks::<1, _, _>(entries, index, HALF_BLOCKS[half]);
+                    (halves[half], ends[half][index]) = join_half_leaf(planes);
                 });
                 unroll!(part in [0, 1] {
                     let ([a, c], [b, d]) = (halves[0][2 * part], halves[1][2 * part]);
@@ -128,13 +169,11 @@ fn add_embeddings<V: Vector>(
     }
 }
 
-/// Returns 32 lanes of a leaf at 32 bits, and its head block if `half` is 0 or its tail block if it is 1.
+/// Given the blocks `HALF_BLOCKS[half]` of a leaf, returns 32 of its lanes, and its head block or its tail block.
 ///
 /// For key `k`, element `i` has the 4 lanes from `16 * (half ^ k % 2) + 4 * i`, and then the upper lanes of their pairs.
 #[inline(always)]
-pub(super) fn expand_half_leaf<V: Vector>(source: &Source<V>, entry: &Entry, half: usize) -> ([[V; 2]; 4], V) {
-    let blocks = [[0, 2, 4, 6, 8, 10, 12, 14, HEAD_BLOCK], [1, 3, 5, 7, 9, 11, 13, 15, TAIL_BLOCK]][half];
-    let planes: [V; 9] = source.expand_leaves(std::array::from_ref(entry), blocks);
+pub(super) fn join_half_leaf<V: Vector>(planes: [V; 9]) -> ([[V; 2]; 4], V) {
     let mut pairs = [[V::zeroed(); 2]; 4];
     unroll!(side in [0, 1] {
         let low = planes[side].interleave_integers::<1>(planes[2 + side]);

@@ -1,11 +1,14 @@
 //! Update evaluation and the sums of both checks.
 
 mod buckets;
+mod checked_leaves;
 mod leaves;
 mod totals;
 
 use self::buckets::{Activities, GroupBuckets};
-pub(crate) use self::buckets::{CheckedLeaf, ChunkSecrets, add_key_buckets, count_bucket_blocks};
+pub(crate) use self::buckets::{add_key_buckets, count_bucket_blocks};
+use self::checked_leaves::LeafChecker;
+pub(crate) use self::checked_leaves::{CheckedLeaf, ChunkSecrets};
 pub(crate) use self::totals::{Location, ReadTotals, convert_totals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
 use super::vector::run_step;
@@ -67,7 +70,7 @@ pub(crate) struct ChunkCheck<'a> {
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
     /// For each group, with `None` if it has no range check.
     pub(crate) secrets: Vec<Option<&'a ChunkSecrets>>,
-    /// [`count_bucket_blocks`] blocks for each group.
+    /// [`count_bucket_blocks`] blocks for each group, unless none has a range check.
     pub(crate) buckets: &'a mut [Block],
     /// A buffer with a block for each leaf.
     pub(crate) activities: &'a mut [Block],
@@ -92,26 +95,38 @@ impl Kernel for EvaluateChunk<'_> {
                 let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
                 run_step!(V, expand_and_sum_leaves(&source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);
-                let block_count = count_bucket_blocks(V::WIDTH);
-                let buckets: &mut [GroupBuckets<V>] =
-                    bytemuck::cast_slice_mut(&mut buckets[index * block_count..][..block_count]);
-                range_check = secrets[index].zip(buckets.first_mut());
-                leaf_activities = secrets[index].map(|_| Activities::new(activities));
+                if let Some(secrets) = secrets[index] {
+                    let buckets = &mut bytemuck::cast_slice_mut::<_, GroupBuckets<V>>(
+                        &mut buckets[index * count_bucket_blocks(V::WIDTH)..][..count_bucket_blocks(V::WIDTH)],
+                    )[0];
+                    (range_check, leaf_activities) = (Some((secrets, buckets)), Some(Activities::new(activities)));
+                }
             }
+            let mut has_added_checked_leaves = false;
             if let Some((_, totals)) = &mut totals {
                 let prefetcher = match index + 1 < group_count {
                     true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
                     false => Prefetcher::new(format.get_group(groups, 0), &self.next_chunk.subtree),
                 };
-                leaves::add_leaves(&source, chunk, bytemuck::cast_slice_mut(totals), prefetcher, &mut leaf_activities);
+                let totals = bytemuck::cast_slice_mut(totals);
+                match &mut range_check {
+                    Some((secrets, buckets)) if secrets.checked_leaves.len() == chunk.leaf_count => {
+                        let mut checker = LeafChecker::new(&source, buckets, &secrets.checked_leaves);
+                        leaves::add_leaves(&mut checker, chunk, totals, prefetcher, &mut leaf_activities);
+                        has_added_checked_leaves = true;
+                    }
+                    _ => leaves::add_leaves(&mut source, chunk, totals, prefetcher, &mut leaf_activities),
+                }
             } else if let Some(activities) = &mut leaf_activities {
                 for entries in &chunk.leaves {
                     run_step!(V, activities.expand_leaves(&source, entries));
                 }
             }
             if let Some(((secrets, buckets), activities)) = range_check.zip(leaf_activities) {
-                run_step!(V, buckets.add_activities(secrets, activities, chunk.leaf_count));
-                run_step!(V, buckets.add_checked_leaves(&source, secrets));
+                run_step!(V, buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
+                if !has_added_checked_leaves {
+                    LeafChecker::new(&source, buckets, &secrets.checked_leaves).add_all_leaves();
+                }
             }
         }
         complement_if_subtracting(&mut totals);
