@@ -17,8 +17,10 @@ so both administrators approve the same bytes while uploads continue. The option
 | **Decide by position: only the oldest sealed round can have been summed** | Chosen. It needs no worker's word. That round is void, and a later one loses only the segment. |
 
 An upload of a void round must enter no other sum, and must get no signed expiry, after which its phone would send the rows again. Keeping the void IDs would have added up to 3 MB to the
-checkpoint, and they are unknown after lost blocks. So a void round raises the minimum base version, as a restore does, and the helper signs no expiry whose window contains it.
-The price is that uploads in flight at that moment are not undone either. The answers are the existing `expired` and `lists_deleted`, so no SDK changed.
+checkpoint, and they are unknown after lost blocks. So a void round raises the minimum base version, as a restore does.
+
+The first version also refused every expiry whose window contains a void round. A test with the real SDK showed the cost: a phone that trained just after the abandonment still got the old version,
+so its upload expired and could not be undone. The same would hit every phone that had been refused during the stall. The void round's list is already on the workers, so it now stays there, and only its uploads are refused. The answers are the existing `expired` and `lists_deleted`, so no SDK changed.
 
 ## A lost shard
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, ListSummary, UpdateOrigin, Version};
+use crate::{Digest, ListSummary, UpdateOrigin, Version, VersionRecord};
 
 /// The most ranges that the description of an [`IndexSet`] shows.
 const MAX_SHOWN_RANGES: usize = 8;
@@ -40,6 +40,17 @@ impl Loss {
     /// Returns whether this is [`Loss::Round`].
     pub fn voids_round(&self) -> bool {
         matches!(self, Self::Round(_))
+    }
+}
+
+impl VersionRecord {
+    /// Returns the hash of the list whose sum the operators may have seen in this version's round, unless it is lost. That of
+    /// a void round stays on the workers, and shows which uploads were in no sum.
+    pub fn find_summed_list(&self) -> Option<Digest> {
+        self.losses.iter().try_fold(self.list.hash, |hash, loss| match loss {
+            Loss::Round(list) => list.map(|list| list.hash),
+            _ => Some(hash),
+        })
     }
 }
 

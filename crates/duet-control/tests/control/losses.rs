@@ -2,8 +2,8 @@
 
 use duet_control::{Event, Fault, Registration, Release, Task};
 use duet_ledger::{
-    Abandonment, AckedBlock, Agreement, Approval, BlobId, BlockBody, CosignedChange, Endorsement, LostBlocks, LostFiles,
-    SignedModel, TermId,
+    Abandonment, AckedBlock, Agreement, Approval, BlobId, BlockBody, CosignedChange, Endorsement, LostBlocks,
+    LostFiles, SignedModel, TermId,
 };
 use duet_protocol::{Party, Round, Signed, Version};
 
@@ -18,7 +18,8 @@ fn lose_segment() -> (Harness, BlobId, Abandonment) {
     for number in 0..2 {
         harness.add_worker(number, Registration { blobs: blobs.clone(), ..create_registration(number) });
     }
-    let abandonment = Abandonment::Files { files: LostFiles::new(segments.clone(), []), replacement: Default::default() };
+    let abandonment =
+        Abandonment::Files { files: LostFiles::new(segments.clone(), []), replacement: Default::default() };
     (harness, segments[0], abandonment)
 }
 
@@ -32,7 +33,8 @@ fn is_lost(harness: &Harness, blob: BlobId, abandonment: &Abandonment) -> bool {
 fn commit_abandonment(pair: &mut LedgerPair, abandonment: Abandonment) {
     let approval = Approval { sequence_number: 0, change: CosignedChange::Abandon(abandonment.into()) };
     let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: 0 };
-    let endorsement = Signed::new(pair.keys.get_identity_key(Party::Helper), pair.keys.deployment.get_id(), endorsement);
+    let endorsement =
+        Signed::new(pair.keys.get_identity_key(Party::Helper), pair.keys.deployment.get_id(), endorsement);
     let agreement = Some(Box::new(Agreement { approval: approval.into(), endorsement }));
     pair.commit_block(BlockBody { agreement, ..pair.create_body() });
     assert_eq!(pair.get_chain().get_change_count(), 1);
@@ -73,11 +75,14 @@ fn a_release_of_a_void_round_is_in_the_chain_and_a_later_one_stops_it() {
     commit_abandonment(&mut harness.pair, abandonment);
     for _ in 0..2 {
         assert_eq!([0, 1].map(|round| create_release(round).is_in_chain(harness.pair.get_chain())), [true, false]);
-        harness.pair.commit_block(BlockBody { publication: harness.pair.create_publication(), ..harness.pair.create_body() });
+        harness
+            .pair
+            .commit_block(BlockBody { publication: harness.pair.create_publication(), ..harness.pair.create_body() });
     }
 
     let chain = old_pair.get_chain();
-    let model = SignedModel::new(chain.get_latest_version().unwrap().clone(), chain.get_manifest(Version(0)).unwrap().clone());
+    let model =
+        SignedModel::new(chain.get_latest_version().unwrap().clone(), chain.get_manifest(Version(0)).unwrap().clone());
     let block = AckedBlock { height: 100, term_id: TermId(7) };
     let abandonment = Abandonment::Blocks(LostBlocks { block, model, end_round: Round(3) });
     harness.run_for(SETTLING_MS);

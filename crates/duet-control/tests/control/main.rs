@@ -16,6 +16,7 @@ mod late_workers;
 mod leadership;
 mod leases;
 mod links;
+mod losses;
 mod partition;
 mod passes;
 mod pauses;

@@ -1,7 +1,7 @@
 //! The rules of an [`Abandonment`]. They read only the co-signed state, and not the records that one ledger may lack.
 //!
 //! Totals are computed only of the oldest unpublished round, once it is sealed. That round therefore never gets a second
-//! list: it keeps all its uploads or none. Any later round only loses the uploads of the lost segments.
+//! list: it keeps all its uploads or none. Nobody has summed the uploads that a later round loses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -181,7 +181,7 @@ impl Execution<'_> {
         }
     }
 
-    /// Removes the uploads of `segments` from `round`, or voids the round if the rest must not be summed.
+    /// Removes the uploads of `segments` from `round`, or all its uploads if the rest must not be summed.
     fn remove_segments(&mut self, round: Round, segments: &BTreeSet<SegmentId>) {
         let (lost, kept): (Vec<_>, Vec<_>) =
             self.batches[&round].iter().cloned().partition(|batch| segments.contains(&batch.segment));
@@ -193,16 +193,20 @@ impl Execution<'_> {
         let min_round_size = compute_min_round_size(&parameters, self.summary.extension.round_sizes.get_recent_size());
         if round == counters.open_round {
             self.summary.counters.open_upload_count = kept_count;
-        } else if round == counters.get_oldest_unpublished_round() || kept_count < min_round_size {
-            return self.void_listed_round(round);
+        } else if round == counters.get_oldest_unpublished_round() {
+            // The chain forgets the round's uploads, so only their base version can keep them out of a second sum.
+            self.expire_uploads(round.get_output_version());
+            return self.clear_round(round, |list| Loss::Round(Some(list)));
+        } else if kept_count < min_round_size {
+            return self.clear_round(round, Loss::Uploads);
         }
         self.record_loss(round, Loss::Uploads(summarize_batches(round, &lost)));
         self.batches.insert(round, kept);
         self.batches.retain(|_, batches| !batches.is_empty());
     }
 
-    /// Seals the open round if it has uploads, which would stand out among those that are trained on replaced rows. It is
-    /// void if it lacks its minimum size.
+    /// Seals the open round if it has uploads, which would stand out among those that are trained on replaced rows. It
+    /// loses them if it lacks its minimum size.
     fn close_open_round(&mut self) {
         let (round, upload_count) = (self.summary.counters.open_round, self.summary.counters.open_upload_count);
         if upload_count == 0 {
@@ -210,7 +214,7 @@ impl Execution<'_> {
         }
         match upload_count >= self.summary.get_min_round_size(self.parameters) {
             true => self.summary.extension.round_sizes.record_round(upload_count),
-            false => self.void_listed_round(round),
+            false => self.clear_round(round, Loss::Uploads),
         }
         self.summary.counters.open_next_round();
     }
@@ -254,11 +258,9 @@ impl Execution<'_> {
         losses.replacement.clear();
     }
 
-    fn void_listed_round(&mut self, round: Round) {
+    fn clear_round(&mut self, round: Round, create_loss: impl FnOnce(ListSummary) -> Loss) {
         let batches = self.batches.remove(&round).unwrap_or_default();
-        self.record_loss(round, Loss::Round(Some(summarize_batches(round, &batches))));
-        // The chain forgets the round's uploads, so only their base version can keep them out of a second sum.
-        self.expire_uploads(round.get_output_version());
+        self.record_loss(round, create_loss(summarize_batches(round, &batches)));
     }
 
     fn expire_uploads(&mut self, min_base_version: Version) {

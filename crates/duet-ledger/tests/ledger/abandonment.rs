@@ -69,6 +69,9 @@ fn the_oldest_sealed_round_is_void_and_a_later_one_loses_only_its_segment() {
     assert!(segments[..3].iter().chain([&segments[4]]).all(|segment| pair.get_chain().is_garbage(segment)));
     let void_loss = Loss::Round(Some(summarize_uploads(0, &[0, 1, 2])));
     assert_eq!(publish_losses(&mut pair), (summarize_uploads(0, &[]), vec![void_loss]));
+    assert!(
+        !pair.get_chain().is_garbage(&BlobId::List { round: Round(0), hash: summarize_uploads(0, &[0, 1, 2]).hash })
+    );
     // An operator may have seen the void round's sum, so its uploads enter no other, and get no signed expiry.
     let [void_upload, kept_upload] = [1, 3].map(|number| create_upload(number, 0));
     assert_eq!(
@@ -83,12 +86,12 @@ fn the_oldest_sealed_round_is_void_and_a_later_one_loses_only_its_segment() {
 }
 
 #[test]
-fn a_sealed_round_is_void_if_the_rest_lacks_the_minimum_size() {
+fn a_later_sealed_round_loses_all_uploads_if_the_rest_lacks_the_minimum_size() {
     let mut pair = create_pair(2);
     let segments = submit_separately(&mut pair, [0, 1, 2, 3], 0);
     assert!(abandon_blobs(&mut pair, [segments[3]]));
     assert_eq!(publish_losses(&mut pair), (summarize_uploads(0, &[0, 1]), vec![]));
-    assert_eq!(publish_losses(&mut pair).1, [Loss::Round(Some(summarize_uploads(1, &[2, 3])))]);
+    assert_eq!(publish_losses(&mut pair).1, [Loss::Uploads(summarize_uploads(1, &[2, 3]))]);
 }
 
 #[test]
@@ -106,7 +109,7 @@ fn the_open_round_stays_open_and_takes_the_lost_upload_again() {
 
 #[test]
 fn a_lost_shard_is_replaced_ahead_of_the_round_that_needs_it() {
-    for (open_numbers, is_void) in [(&[3_u64][..], true), (&[3, 4], false)] {
+    for (open_numbers, is_too_small) in [(&[3_u64][..], true), (&[3, 4], false)] {
         let mut pair = create_pair(3);
         submit_separately(&mut pair, [0, 1, 2], 0);
         open_numbers.iter().for_each(|number| _ = submit_separately(&mut pair, [*number], 0));
@@ -125,7 +128,7 @@ fn a_lost_shard_is_replaced_ahead_of_the_round_that_needs_it() {
         assert!(pair.get_chain().has_first_pass(Round(1)) && pair.get_chain().is_garbage(&shard.unwrap()));
         assert_eq!(pair.submit_uploads(&[create_upload(9, 0)]), [Verdict::Expired]);
         let (list, losses) = publish_losses(&mut pair);
-        assert_eq!((list.upload_count, losses.iter().any(Loss::voids_round)), (if is_void { 0 } else { 2 }, is_void));
+        assert_eq!((list.upload_count, losses.len()), if is_too_small { (0, 1) } else { (2, 0) });
     }
 }
 

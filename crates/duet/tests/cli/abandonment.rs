@@ -5,10 +5,12 @@ mod drill;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use duet_client::{ErrorCode, MemoryStorage, Phone, Version};
+use duet_client::{ErrorCode, MemoryStorage, Phone, Rating, Version};
 use duet_config::get_party_name;
 use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
+use duet_model::{COUNT_LANE, Rule};
 use duet_protocol::{OutcomeQuery, Party, Request, Round};
+use rand::SeedableRng;
 use tempfile::TempDir;
 
 use crate::old_ledgers::{
@@ -80,10 +82,23 @@ async fn wait_for_version(cluster: &LocalCluster, version: u64) {
     }
 }
 
+/// Returns the round of a new upload. After an abandonment, a fetch can still get the version before it, whose uploads expire.
+async fn upload_update(phones: &Phones) -> Round {
+    let mut round = None;
+    wait_until("an upload is acked", async || {
+        let result = phones.upload().await;
+        let has_expired = result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Expired));
+        round = (!has_expired).then(|| result.unwrap().get_round());
+        round.is_some()
+    })
+    .await;
+    round.unwrap()
+}
+
 /// Fills one round, and returns the number of updates in its version.
 async fn complete_round(phones: &Phones) -> usize {
-    phones.upload().await.unwrap();
-    phones.count_updates(phones.upload().await.unwrap().get_round().get_output_version()).await
+    upload_update(phones).await;
+    phones.count_updates(upload_update(phones).await.get_output_version()).await
 }
 
 /// Returns the answers to a retry of `request`, and to the query for its expiry, once both are final.
@@ -111,6 +126,7 @@ async fn publication_continues_after_every_copy_of_a_segment_is_lost() {
     let mut phone = phones.prepare_upload_in(MemoryStorage::default()).await;
     let request = phone.get_outbox().await.unwrap().unwrap();
     fs::write(directory.join("ack.bin"), phone.flush_outbox().await.unwrap().unwrap().get_ack().encode()).unwrap();
+    let unsent_phone = phones.prepare_upload().await;
     let holder = delete_copies(&cluster, &["segment-"]);
     assert_eq!(phones.upload().await.unwrap().get_round(), Round(0));
     wait_for_output(directory, "status", "1 segments of acked uploads; start every worker whose disk is left").await;
@@ -121,6 +137,9 @@ async fn publication_continues_after_every_copy_of_a_segment_is_lost() {
     cluster.start(holder.id).unwrap();
     wait_until("the segment is deleted", async || list_files(&[holder], "segment-").is_empty()).await;
     assert_eq!(ask_for_outcome(&phone, &request).await, [Some(ErrorCode::Expired), Some(ErrorCode::ListsDeleted)]);
+    // An upload that was not in the void round gets its signed expiry.
+    let unsent_request = unsent_phone.get_outbox().await.unwrap().unwrap();
+    assert_eq!(ask_for_outcome(&unsent_phone, &unsent_request).await, [Some(ErrorCode::Expired), None]);
     cluster.stop_all().unwrap();
     cluster.start_all().unwrap();
     assert_eq!(complete_round(&phones).await, 2);
@@ -129,6 +148,33 @@ async fn publication_continues_after_every_copy_of_a_segment_is_lost() {
     assert_failure(directory, "audit deployment.json --ack ack.bin", "both operators have abandoned its whole round")
         .await;
     assert_eq!(run_duet(directory, "abandon --config helper/duet.toml").await, "Nothing is lost.\n");
+}
+
+/// The phone's ack is lost, so its upload is still in the outbox. Only a void round may have been summed.
+#[tokio::test]
+async fn a_phone_continues_and_sends_its_rows_again_only_if_nobody_can_have_summed_them() {
+    let ratings = [3, 17].map(|row| Rating { row, value: 5.0 });
+    for is_void in [true, false] {
+        let (directory, cluster) = start_cluster(|options| options.parameters.learning.rule = Rule::BuiltIn).await;
+        let (directory, phones) = (directory.path(), open_phones(directory.path()));
+        let (mut phone, mut rng) = (phones.open_phone(MemoryStorage::default()), SeedableRng::seed_from_u64(1));
+        let input = phone.fetch_training_input(&ratings, &mut rng).await.unwrap();
+        phone.prepare_upload(input, rng).await.unwrap();
+        let (request, worker) =
+            (phone.get_outbox().await.unwrap().unwrap(), phones.connection.choose_worker(None).await);
+        phones.connection.send_upload(&worker.unwrap(), phone.get_token().unwrap(), &request).await.unwrap();
+        delete_copies(&cluster, &["segment-"]);
+        if is_void {
+            phones.upload().await.unwrap();
+        }
+        abandon_at_both(directory, "Lost: 1 segments").await;
+        phone.raise_min_version(Version(1)).await.unwrap();
+        let round = phone.run_session(&ratings).await.unwrap().ack.get_round();
+        assert_eq!(upload_update(&phones).await, round);
+        phone.wait_for_publication().await.unwrap();
+        let rows = phone.fetch_rows(&ratings.map(|rating| rating.row)).await.unwrap().rows;
+        assert!(rows.iter().all(|row| row.unwrap()[COUNT_LANE] == i32::from(!is_void)), "is_void={is_void}");
+    }
 }
 
 #[tokio::test]

@@ -81,7 +81,9 @@ impl Chain {
             BlobId::List { round, hash } => {
                 let version = round.get_output_version();
                 version < held.first_listed_version
-                    || self.get_version(version).is_some_and(|signed| signed.record.list.hash != hash)
+                    || self.get_version(version).is_some_and(|signed| {
+                        signed.record.find_summed_list() != Some(hash) && signed.record.list.hash != hash
+                    })
             }
         }
     }

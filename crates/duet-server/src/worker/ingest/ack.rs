@@ -140,17 +140,20 @@ impl Ingest {
                 format!("the list of round {round} is past its retention"),
             ));
         };
-        if record.losses.iter().any(Loss::voids_round) {
-            return Err(Failure::new(ErrorCode::ListsDeleted, format!("both operators have abandoned round {round}")));
-        }
+        let abandoned =
+            || Failure::new(ErrorCode::ListsDeleted, format!("both operators have abandoned round {round}"));
+        let (list_hash, is_void) =
+            (record.find_summed_list().ok_or_else(abandoned)?, record.losses.iter().any(Loss::voids_round));
         let search = async {
-            let holders = self.storage.locate_blob(BlobId::List { round, hash: record.list.hash }).await?;
-            let request = SearchList { round, list_hash: record.list.hash, upload_id };
+            let holders = self.storage.locate_blob(BlobId::List { round, hash: list_hash }).await?;
+            let request = SearchList { round, list_hash, upload_id };
             let holder = holders.into_iter().find(|holder| self.network.is_available(*holder));
             let holder = holder.unwrap_or(self.identity.id);
             anyhow::Ok(self.network.call_worker(Side::Own, holder, request, TIMING.query_timeout).await?)
         };
         match search.await {
+            // No repair is certain to bring back the list of a void round, so its absence is final too.
+            Ok(Some(_)) | Err(_) if is_void => Err(abandoned()),
             Ok(proof) => Ok(proof.map(|proof| Ack { header, record: Some(record.fold_optional_fields()), proof })),
             Err(error) => Err(self.explain_unreadable_list(round, error).await),
         }
