@@ -11,7 +11,8 @@
 //! | `totals` | Releases this operator's total of one shard |
 //! | `exchange` | Opens and verifies both operators' totals |
 //! | `steps` | Logs when the steps of this worker's builds ended |
-//! | `build` | Computes and stores the next version's shard |
+//! | `shard` | Computes the next version's shard |
+//! | `build` | Takes a shard through the exchange and its computation, and stores it |
 
 mod build;
 mod exchange;
@@ -22,6 +23,7 @@ mod plans;
 mod reads;
 mod reduce;
 mod segment_keys;
+mod shard;
 mod steps;
 mod sum;
 mod throughput;
@@ -62,7 +64,7 @@ pub(crate) struct Aggregator {
     plans: Arc<Plans>,
     reducer: Arc<Reducer>,
     totals: Arc<Totals>,
-    builder: Arc<Builder>,
+    builder: Builder,
     steps: Arc<StepLog>,
 }
 
@@ -82,7 +84,7 @@ impl Aggregator {
         let totals = Arc::new(Totals::new(shared, network, reducer.clone(), plans.clone()));
         let steps = Arc::<StepLog>::default();
         let exchange = Exchange::new(shared, plans.clone(), totals.clone(), steps.clone());
-        let builder = Arc::new(Builder::new(shared, storage, exchange));
+        let builder = Builder::new(shared, storage, plans.clone(), exchange);
         let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
         Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder, steps }
     }

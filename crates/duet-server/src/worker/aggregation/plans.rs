@@ -28,6 +28,12 @@ impl Plans {
         wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
     }
 
+    /// See [`ReducePlan::accepts_corrections`].
+    pub(super) async fn wait_until_corrections_are_rejected(&self, round: Round) {
+        let is_rejected = |plan: &&Arc<ReducePlan>| plan.round == round && !plan.accepts_corrections;
+        wait_for_value(&self.plan, |plan| plan.as_ref().filter(is_rejected).map(drop)).await
+    }
+
     /// Replaces the multiset hash of the current plan, if that is the plan of `round`.
     pub(super) fn correct_hash(&self, round: Round, hash: MultisetHash) {
         self.plan.send_modify(|plan| {
