@@ -127,7 +127,7 @@ pub enum Event {
         /// The rate at which it has loaded and evaluated them.
         uploads_per_second: u64,
     },
-    /// The worker's reads from other workers of its operator since its last such event.
+    /// The transfers that the worker has made with others of its operator since its last such event.
     Transfers(Vec<Transfer>),
     /// The worker has observed a fault in this worker of its operator, which may be itself.
     Fault(WorkerId, Fault),
@@ -143,16 +143,16 @@ pub enum Event {
     ReleaseRecorded(Round),
 }
 
-/// The accumulators and blobs that one worker has read from another.
+/// The accumulators and blobs that one worker has read from another, and the shards that it has stored there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Transfer {
-    /// The worker that has them.
+    /// The other worker.
     pub source: WorkerId,
     /// The bytes that have arrived.
     pub byte_count: u64,
     /// The highest rate, if enough bytes have arrived to measure one.
     pub bytes_per_second: Option<u64>,
-    /// Whether a read is in progress, and it or the one before has taken long.
+    /// Whether a call is in progress, and it or the one before has taken long.
     pub is_slow: bool,
 }
 

@@ -43,6 +43,9 @@ impl Scheduler {
         self.membership.leases.set_holders(now, Work::Copy, &repairing.map(|(id, _)| *id).collect());
         self.enforce_transfer_leases(now, chain);
         self.enforce_load_leases(now, chain);
+        for (id, work) in std::mem::take(&mut self.membership.leases.misses) {
+            self.add_notice(id, Notice::MissedLease(work));
+        }
     }
 
     /// Either end can be the cause of a slow transfer. It is awaited from a worker that has at least twice as many slow
@@ -66,13 +69,13 @@ impl Scheduler {
         let holders = counterparts.iter().filter(|(_, others)| is_cause(others)).map(|(id, _)| *id);
         membership.leases.set_holders(now, Work::Transfer, &holders.collect());
         let expired = membership.leases.list_expired(now, Work::Transfer, |id, wait| {
-            let rate = membership.leases.find_peer_rate(Work::Transfer, id);
-            let read_duration = rate.map(|rate| Duration::from_millis(1000 * READ_BYTES / rate.max(1)));
+            let rate = membership.leases.find_peer_rate(now, Work::Transfer, id);
+            let read_duration = rate.map(|(rate, _)| Duration::from_millis(1000 * READ_BYTES / rate.max(1)));
             read_duration.max(wait).unwrap_or_default()
         });
         for (id, expiry) in expired {
             let repetition_duration = self.aggregation.evaluation.estimate_repetition(id, &self.membership);
-            if !self.membership.leases.has_recent_rates(now, Work::Transfer, id) {
+            if self.membership.leases.find_peer_rate(now, Work::Transfer, id).is_none_or(|(_, is_recent)| !is_recent) {
                 // Every link may have become slow. Reading the accumulator from another worker shows that.
                 self.aggregation.evaluation.move_accumulator(
                     now,
@@ -95,13 +98,17 @@ impl Scheduler {
         });
         let (holders, leases) = (loading.map(|(id, _)| *id).collect(), &mut self.membership.leases);
         leases.set_holders(now, Work::Load, &holders);
-        for (id, expiry) in leases.list_expired(now, Work::Load, |_, wait| wait.unwrap_or_default()) {
-            if self.membership.leases.record_miss(expiry) {
-                self.record_delayed_version(now, chain, id);
-            } else if expiry.exceeds_limit(2, Duration::ZERO)
-                || self.health.get_fault(id) == Some(Fault::SlowEvaluation)
+        let expired = leases.list_expired(now, Work::Load, |_, wait| wait.unwrap_or_default());
+        // Loads that are late together may all wait for one holder or relay.
+        let is_single = expired.keys().filter(|id| self.membership.is_active(**id)).count() == 1;
+        for (id, expiry) in expired {
+            if self.health.get_fault(id) == Some(Fault::SlowEvaluation)
+                || is_single && expiry.exceeds_limit(2, Duration::ZERO)
             {
                 self.health.record_missed_lease(now, id);
+            }
+            if (is_single || !self.membership.is_active(id)) && self.membership.leases.record_miss(expiry) {
+                self.record_delayed_version(now, chain, id);
             }
         }
     }
@@ -109,7 +116,6 @@ impl Scheduler {
     /// Moves the batches of the workers that are late with the first pass of the next version's round.
     pub(super) fn enforce_evaluation_leases(&mut self, now: Duration, chain: &Chain) {
         for (id, is_subtracting) in self.aggregation.evaluation.enforce_leases(now, chain, &mut self.membership) {
-            self.add_notice(id, Notice::MissedDeadline);
             // Subtractions can take several passes, so they are never the second delay that cordons a worker.
             if is_subtracting {
                 self.late_workers.delayed_versions.remove(&id);

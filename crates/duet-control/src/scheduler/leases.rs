@@ -22,7 +22,7 @@ const MAX_UNFINISHED_WAIT: Duration = Duration::from_secs(10);
 
 /// The kinds of work that have leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Work {
+pub enum Work {
     /// The batches and subtractions of the first pass of the next version's round.
     Evaluation,
     /// Parts of its further passes.
@@ -47,7 +47,11 @@ pub(super) struct Expiry {
 }
 
 #[derive(Default)]
-pub(super) struct Leases(BTreeMap<Work, BTreeMap<WorkerId, Record>>);
+pub(super) struct Leases {
+    records: BTreeMap<Work, BTreeMap<WorkerId, Record>>,
+    /// The misses that have no notice yet.
+    pub(super) misses: Vec<(WorkerId, Work)>,
+}
 
 /// One worker's lease and measurements for one kind of work.
 #[derive(Default)]
@@ -55,7 +59,7 @@ struct Record {
     lease: Option<Lease>,
     /// The longest finished wait for a renewal, in this round and in the last one that had any.
     waits: [Option<Duration>; 2],
-    /// Its latest rate in units a second, and when it was measured.
+    /// Its peak rate in units a second, at most twice the latest one, and when that was measured.
     rate: Option<(u64, Duration)>,
 }
 
@@ -70,7 +74,7 @@ struct Lease {
 impl Leases {
     /// Records that `work` is awaited from exactly `holders`.
     pub(super) fn set_holders(&mut self, now: Duration, work: Work, holders: &BTreeSet<WorkerId>) {
-        let records = self.0.entry(work).or_default();
+        let records = self.records.entry(work).or_default();
         records.iter_mut().filter(|(id, _)| !holders.contains(id)).for_each(|(_, record)| _ = record.finish_lease(now));
         for &id in holders {
             records.entry(id).or_default().lease.get_or_insert(Lease::new(now));
@@ -79,23 +83,23 @@ impl Leases {
 
     /// Returns whether `work` is awaited from any worker.
     pub(super) fn is_awaited(&self, work: Work) -> bool {
-        self.0.get(&work).is_some_and(|records| records.values().any(|record| record.lease.is_some()))
+        self.records.get(&work).is_some_and(|records| records.values().any(|record| record.lease.is_some()))
     }
 
     /// Renews the lease of the worker `id`, which has finished a step of `work`.
     pub(super) fn renew_lease(&mut self, now: Duration, work: Work, id: WorkerId) {
-        let record = self.0.entry(work).or_default().entry(id).or_default();
+        let record = self.records.entry(work).or_default().entry(id).or_default();
         record.lease = record.finish_lease(now).map(|_| Lease::new(now));
     }
 
     /// Records `amount` units of `work`, and the `rate` in units a second if one was measured. That renews the lease of the
     /// worker `id` unless it has fallen behind its peers' rate.
     pub(super) fn record_progress(&mut self, now: Duration, work: Work, id: WorkerId, amount: u64, rate: Option<u64>) {
-        let record = self.0.entry(work).or_default().entry(id).or_default();
+        let record = self.records.entry(work).or_default().entry(id).or_default();
         if let Some(rate) =
-            rate.filter(|rate| record.rate.is_none_or(|(peak, time)| 2 * *rate >= peak || now >= time + RATE_WINDOW))
+            rate.filter(|rate| record.rate.is_none_or(|(peak, time)| *rate >= peak / 2 || now >= time + RATE_WINDOW))
         {
-            record.rate = Some((rate, now));
+            record.rate = Some((record.rate.map_or(rate, |(peak, _)| peak.clamp(rate, rate.saturating_mul(2))), now));
         }
         let Some(lease) = &mut record.lease else {
             record.waits[0].get_or_insert_default();
@@ -103,23 +107,22 @@ impl Leases {
         };
         lease.amount += amount;
         let (amount, wait) = (lease.amount, now.saturating_sub(lease.renewal_time));
-        if RATE_FACTOR * amount as f64 >= self.find_peer_rate(work, id).unwrap_or(0) as f64 * wait.as_secs_f64() {
+        let (peer_rate, _) = self.find_peer_rate(now, work, id).unwrap_or_default();
+        if RATE_FACTOR * amount as f64 >= peer_rate as f64 * wait.as_secs_f64() {
             self.renew_lease(now, work, id);
         }
     }
 
-    /// Returns the median rate of `work` on the workers other than `id`.
-    pub(super) fn find_peer_rate(&self, work: Work, id: WorkerId) -> Option<u64> {
-        let peers = self.0.get(&work)?.iter().filter(|(other, _)| **other != id);
-        let mut rates = Vec::from_iter(peers.filter_map(|(_, record)| Some(record.rate?.0)));
+    /// Returns the median rate of `work` on the workers other than `id`, and whether it is that of two or more rates from
+    /// within [`RATE_WINDOW`].
+    pub(super) fn find_peer_rate(&self, now: Duration, work: Work, id: WorkerId) -> Option<(u64, bool)> {
+        let peers = self.records.get(&work)?.iter().filter(|(other, _)| **other != id);
+        let mut rates = Vec::from_iter(peers.filter_map(|(_, record)| record.rate));
+        let is_recent = |(_, time): &(u64, Duration)| now < *time + RATE_WINDOW;
+        let has_recent_rates = rates.iter().filter(|rate| is_recent(rate)).count() >= 2;
+        rates.retain(|rate| is_recent(rate) || !has_recent_rates);
         let index = rates.len().checked_sub(1)? / 2;
-        Some(*rates.select_nth_unstable(index).1)
-    }
-
-    /// Returns whether two workers other than `id` have a rate of `work` from within [`RATE_WINDOW`].
-    pub(super) fn has_recent_rates(&self, now: Duration, work: Work, id: WorkerId) -> bool {
-        let peers = self.0.get(&work).into_iter().flatten().filter(|(other, _)| **other != id);
-        peers.filter_map(|(_, record)| record.rate).filter(|(_, time)| now < *time + RATE_WINDOW).count() >= 2
+        Some((rates.select_nth_unstable(index).1.0, has_recent_rates))
     }
 
     /// Returns the expired leases of `work`. `estimate_wait` turns a holder and its peers' median wait into a typical wait.
@@ -129,7 +132,7 @@ impl Leases {
         work: Work,
         estimate_wait: impl Fn(WorkerId, Option<Duration>) -> Duration,
     ) -> BTreeMap<WorkerId, Expiry> {
-        let records = || self.0.get(&work).into_iter().flatten();
+        let records = || self.records.get(&work).into_iter().flatten();
         let get_wait = |lease: &Lease| now.saturating_sub(lease.renewal_time);
         let leases = records().filter_map(|(id, record)| Some((*id, record.lease.as_ref()?)));
         let mut leases = leases.filter(|(_, lease)| get_wait(lease) >= SLACK).peekable();
@@ -158,10 +161,11 @@ impl Leases {
     /// Records that the work of an expired lease has moved or is repeated, and returns whether that is new.
     /// The earlier rounds' waits are forgotten, because the repetition shows whether they are still typical.
     pub(super) fn record_miss(&mut self, Expiry { work, holder, time_limit, .. }: Expiry) -> bool {
-        let records = self.0.entry(work).or_default();
+        let records = self.records.entry(work).or_default();
         let lease = records.get_mut(&holder).and_then(|record| record.lease.as_mut());
         let is_new = lease.is_some_and(|lease| lease.missed_limit.replace(time_limit).is_none());
         records.values_mut().filter(|_| is_new).for_each(|record| record.waits[1] = None);
+        self.misses.extend(is_new.then_some((holder, work)));
         is_new
     }
 
@@ -172,12 +176,12 @@ impl Leases {
 
     /// Ends every lease of the worker `id`.
     pub(super) fn end_leases(&mut self, id: WorkerId) {
-        self.0.values_mut().filter_map(|records| records.get_mut(&id)).for_each(|record| record.lease = None);
+        self.records.values_mut().filter_map(|records| records.get_mut(&id)).for_each(|record| record.lease = None);
     }
 
     /// Ends the leases of the published round, and forgets the workers that are not in `workers`.
     pub(super) fn start_round(&mut self, workers: &BTreeSet<WorkerId>) {
-        for (work, records) in &mut self.0 {
+        for (work, records) in &mut self.records {
             records.retain(|id, _| workers.contains(id));
             for Record { lease, waits, .. } in records.values_mut() {
                 lease.take_if(|_| *work <= Work::Build);

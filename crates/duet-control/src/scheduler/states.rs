@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use duet_ledger::Chain;
 
+use super::leases::Work;
 use super::membership::Worker;
 use super::roles::estimate_serving_share;
 use super::{Conditions, Scheduler};
@@ -21,8 +22,8 @@ pub enum Notice {
     CordonDeferred(Fault),
     /// One of the worker's results was proved wrong.
     WrongResult,
-    /// The worker was late with its share of a sealed round, which other workers now evaluate.
-    MissedDeadline,
+    /// The worker is late with this work.
+    MissedLease(Work),
 }
 
 impl Scheduler {

@@ -96,12 +96,12 @@ fn a_read_that_waits_for_a_first_pass_cordons_nobody() {
     assert_eq!(list_cordoned(&harness), [0_u64; 0]);
 }
 
-/// Publishes a version that worker 0 loads in `slow_load_ms`, and the others at once.
-fn run_load(harness: &mut Harness, slow_load_ms: u64) {
+/// Publishes a version that the first `slow_count` workers load in `slow_load_ms`, and the others at once.
+fn run_load(harness: &mut Harness, slow_count: u64, slow_load_ms: u64) {
     harness.pair.fill_round();
     harness.pair.publish_version();
     let version = harness.pair.get_chain().get_next_version().0 - 1;
-    for (numbers, duration_ms) in [(1..WORKER_COUNT, 200), (0..1, slow_load_ms)] {
+    for (numbers, duration_ms) in [(slow_count..WORKER_COUNT, 200), (0..slow_count, slow_load_ms)] {
         harness.run_for(duration_ms);
         for (number, Registration { load, .. }) in harness.workers.range_mut(numbers) {
             load.loaded_version = Some(Version(version));
@@ -123,9 +123,17 @@ fn a_worker_that_loads_two_consecutive_versions_late_is_cordoned_until_it_loads_
             .into_iter()
             .enumerate()
     {
-        run_load(&mut harness, slow_load_ms);
+        run_load(&mut harness, 1, slow_load_ms);
         assert_eq!(list_cordoned(&harness) == [0], is_cordoned, "load {index}");
     }
-    (0..5).for_each(|_| run_load(&mut harness, 1000));
+    (0..5).for_each(|_| run_load(&mut harness, 1, 1000));
+    assert_eq!(list_cordoned(&harness), [0_u64; 0]);
+}
+
+#[test]
+fn loads_that_are_late_together_cordon_nobody() {
+    let mut harness = start_workers(0);
+    harness.run_for(SETTLING_MS);
+    (0..5).for_each(|_| run_load(&mut harness, 2, 5000));
     assert_eq!(list_cordoned(&harness), [0_u64; 0]);
 }

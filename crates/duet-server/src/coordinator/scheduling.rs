@@ -112,9 +112,7 @@ fn log_notice(address: &str, notice: Notice) {
         Notice::CordonDeferred(fault) => {
             tracing::error!(address, reason = %fault, "a faulty worker stays active, because copy_count needs it");
         }
-        Notice::MissedDeadline => {
-            tracing::warn!(address, "a worker is late with a sealed round; other workers evaluate its share")
-        }
+        Notice::MissedLease(work) => tracing::warn!(address, ?work, "a worker is late, and has missed its lease"),
         Notice::WrongResult => tracing::error!(address, "a worker computed a wrong result"),
     }
 }

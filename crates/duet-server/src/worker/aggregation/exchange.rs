@@ -162,8 +162,13 @@ impl Exchange {
     /// Waits for the other operator for as long as it takes: nothing is published from one side alone.
     async fn request_peer_total(&self, query: &TotalQuery) -> Result<Total, SumError> {
         // Another worker has to compute the total anew, so one is tried only when the owner fails repeatedly, or no route
-        // to it works.
-        let (mut attempt, mut backoff) = (0, create_backoff(OWNER_TIMEOUT));
+        // to it works. A repeated build starts at a later owner, because the first may have made the earlier build late.
+        let directory = self.view.get_directory(Side::Own);
+        let is_own_attempt = |attempt: &u32| {
+            directory.get_shard_owner(query.shard_index, *attempt).is_some_and(|owner| owner.id == self.identity.id)
+        };
+        let mut attempt = (0..directory.members.len() as u32).find(is_own_attempt).unwrap_or(0);
+        let mut backoff = create_backoff(OWNER_TIMEOUT);
         loop {
             if let Some(later_attempt) = self.find_routable_attempt(query, attempt).filter(|found| *found != attempt) {
                 (attempt, backoff) = (later_attempt, create_backoff(OWNER_TIMEOUT));

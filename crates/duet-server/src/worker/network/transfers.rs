@@ -1,4 +1,4 @@
-//! Measures this worker's reads from the other workers of its operator. The primary judges their sources by these figures.
+//! Measures this worker's transfers to and from the other workers of its operator. The primary judges both ends by these figures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub(super) struct TransferMeter(Mutex<BTreeMap<WorkerId, SourceState>>);
 
 #[derive(Default)]
 struct SourceState {
-    /// The start of each read in progress, oldest first.
+    /// The start of each call in progress, oldest first.
     start_times: Vec<Instant>,
     last_duration: Duration,
     /// The bytes and the highest rate since the last report.
@@ -38,10 +38,23 @@ impl Network {
         count_bytes: impl FnOnce(&M::Response) -> usize,
     ) -> Result<M::Response, RpcError> {
         let read = self.call_worker(Side::Own, source, request, timeout);
-        self.transfers.measure_read(source, read, |result| result.as_ref().map_or(0, count_bytes)).await
+        self.transfers.measure_call(source, read, true, |result| result.as_ref().map_or(0, count_bytes)).await
     }
 
-    /// Returns the reads since the last call. A link that answers no pings is not slow: its calls take another route.
+    /// Runs `write`, which sends `byte_count` bytes to the worker `target` of this operator, or else to another.
+    pub(crate) async fn measure_write<T, E>(
+        &self,
+        target: WorkerId,
+        byte_count: usize,
+        write: impl Future<Output = Result<(WorkerId, T), E>>,
+    ) -> Result<(WorkerId, T), E> {
+        let count_bytes =
+            |result: &Result<_, E>| if matches!(result, Ok((id, _)) if *id == target) { byte_count } else { 0 };
+        // Its time includes a sync, so it shows no rate.
+        self.transfers.measure_call(target, write, false, count_bytes).await
+    }
+
+    /// Returns the transfers since the last call. A link that answers no pings is not slow: its calls take another route.
     pub(crate) fn take_transfers(&self) -> Vec<Transfer> {
         let mut transfers = self.transfers.take_transfers();
         transfers.iter_mut().for_each(|transfer| transfer.is_slow &= self.is_link_working(transfer.source));
@@ -50,18 +63,19 @@ impl Network {
 }
 
 impl TransferMeter {
-    async fn measure_read<T>(
+    async fn measure_call<T>(
         &self,
         source: WorkerId,
-        read: impl Future<Output = T>,
+        call: impl Future<Output = T>,
+        shows_rate: bool,
         count_bytes: impl FnOnce(&T) -> usize,
     ) -> T {
         let start_time = Instant::now();
         self.0.lock().entry(source).or_default().start_times.push(start_time);
         let mut byte_count = scopeguard::guard(0, |byte_count| {
-            self.0.lock().entry(source).or_default().end_read(start_time, byte_count);
+            self.0.lock().entry(source).or_default().end_call(start_time, byte_count, shows_rate);
         });
-        let output = read.await;
+        let output = call.await;
         *byte_count = count_bytes(&output) as u64;
         output
     }
@@ -81,10 +95,12 @@ impl TransferMeter {
 }
 
 impl SourceState {
-    fn end_read(&mut self, start_time: Instant, byte_count: u64) {
+    fn end_call(&mut self, start_time: Instant, byte_count: u64, shows_rate: bool) {
         self.start_times.remove(self.start_times.partition_point(|time| *time < start_time));
         (self.last_duration, self.byte_count) = (start_time.elapsed(), self.byte_count + byte_count);
-        self.sample = (self.sample.0 + byte_count, self.sample.1 + self.last_duration);
+        if shows_rate {
+            self.sample = (self.sample.0 + byte_count, self.sample.1 + self.last_duration);
+        }
         if self.sample.0 >= RATE_SAMPLE_BYTES {
             let (byte_count, duration) = std::mem::take(&mut self.sample);
             let rate = byte_count * 1_000_000 / (duration.as_micros() as u64).max(1);
@@ -102,7 +118,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_source_is_slow_only_while_it_is_awaited_and_its_reads_take_long() {
         let (meter, source) = (TransferMeter::default(), WorkerId(1));
-        let read = |ms| meter.measure_read(source, sleep(Duration::from_millis(ms)), |()| 200_000);
+        let read = |ms| meter.measure_call(source, sleep(Duration::from_millis(ms)), true, |()| 200_000);
         let take_after = async |ms| {
             sleep(Duration::from_millis(ms)).await;
             meter.take_transfers()

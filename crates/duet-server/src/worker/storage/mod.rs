@@ -114,9 +114,13 @@ impl Storage {
             } else if candidates.is_empty() && !full_workers.is_empty() {
                 return Err(create_disk_full_failure());
             }
-            holders.push(
-                self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() }).await?.0,
-            );
+            let store = self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() });
+            // Segments never stop arriving, so a worker with a slightly slow disk would always be awaited.
+            let (holder, ()) = match candidates.first().filter(|_| !matches!(id, BlobId::Segment(_))) {
+                Some(first) => self.network.measure_write(first.get_id(), bytes.len(), store).await?,
+                None => store.await?,
+            };
+            holders.push(holder);
         }
         Ok(())
     }

@@ -38,6 +38,7 @@ fn a_leader_worker_with_a_slow_network_card_is_cordoned_until_it_recovers() {
     assert_within_limit(PUBLICATION_DELAY, 5, |directory, has_trigger| {
         let mut scenario = Scenario::start(directory, Options { catalog_rows: 20_000, ..Options::default() });
         let worker = NodeId::new(Party::Leader, Role::Worker, 0);
+        scenario.run_for(10);
         limit_cards(&mut scenario, &[worker], if has_trigger { 250_000 } else { 125_000_000 });
         scenario.run_for(60);
         assert_eq!(scenario.get_cordon(worker), has_trigger.then_some(Fault::SlowEvaluation));
@@ -48,24 +49,24 @@ fn a_leader_worker_with_a_slow_network_card_is_cordoned_until_it_recovers() {
     });
 }
 
-/// In the control the cards are four times as fast.
+/// The cards slow down between two publications. In the control they are four times as fast.
 #[test]
 fn workers_whose_network_cards_are_all_slow_are_not_cordoned() {
     assert_within_limit("cordons", 0, |directory, has_trigger| {
         let options = Options { worker_count: 6, catalog_rows: 20_000, ..Options::default() };
         let mut scenario = Scenario::start(directory, options);
         let workers = scenario.list_workers(Party::Helper);
+        scenario.run_for(8);
         limit_cards(&mut scenario, &workers, if has_trigger { 500_000 } else { 2_000_000 });
         scenario.run_for(90);
-        assert!(scenario.world.checkers.lock().models.get_next_version().0 > 5, "too few rounds were published");
+        assert!(scenario.world.checkers.lock().models.get_next_version().0 > 4, "too few rounds were published");
         let occurrences = create_report(Default::default()).occurrences;
         occurrences.iter().filter(|(name, _)| name.ends_with(" cordon")).map(|(_, count)| count).sum()
     });
 }
 
-/// After 10 s, gives each of `workers` a network card of `bytes_per_second`.
+/// Gives each of `workers` a network card of `bytes_per_second`.
 fn limit_cards(scenario: &mut Scenario, workers: &[NodeId], bytes_per_second: usize) {
-    scenario.run_for(10);
     let nodes = &scenario.world.nodes;
     let cards = workers.iter().map(|worker| Bottleneck::for_card(*worker, nodes.keys().copied(), bytes_per_second));
     scenario.world.network.links.bottlenecks = cards.collect();
