@@ -34,7 +34,6 @@ pub const TIMING: Timing = Timing {
 
     min_late_disk_time: Duration::from_secs(1),
     min_late_stall_time: Duration::from_millis(800),
-    min_late_pass_time: Duration::from_secs(1),
     min_late_majority_time: Duration::from_secs(10),
     fault_confirmation_time: Duration::from_secs(2),
     evidence_lifetime: Duration::from_secs(4),
@@ -117,8 +116,6 @@ pub struct Timing {
     pub min_late_disk_time: Duration,
     /// A shorter stall is never late. See [`WorkerLoad::stall_ms`](crate::WorkerLoad::stall_ms).
     pub min_late_stall_time: Duration,
-    /// A shorter evaluation pass is never late.
-    pub min_late_pass_time: Duration,
     /// A shorter time of any kind is never late if most workers share it, because their load may be the cause.
     pub min_late_majority_time: Duration,
     /// A fault cordons a worker once its evidence spans this long.

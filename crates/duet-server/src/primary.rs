@@ -13,7 +13,9 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::api::{GetReplicaStatus, PrimaryMethod, PrimaryProxyCall, WaitForPrimacy};
+use crate::api::{
+    GetReplicaStatus, PrimaryMethod, PrimaryProxyCall, WaitForPrimacy, decode_proxied_response, encode_proxied_request,
+};
 
 /// Longer than a coordinator holds a [`WaitForPrimacy`] call.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -197,14 +199,9 @@ impl PrimaryClient {
         if *role == Role::Coordinator {
             return self.client.call(self.side, address, request, timeout).await;
         }
-        let call = PrimaryProxyCall {
-            method_name: M::NAME.into(),
-            request: borsh::to_vec(&request).expect("writing to a vector succeeds").into(),
-            timeout_ms: timeout.as_millis() as u64,
-        };
-        let response = self.client.call(self.side, address, call, timeout).await??;
-        borsh::from_slice(&response)
-            .map_err(|error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}")))
+        let (method_name, request) = encode_proxied_request(&request);
+        let call = PrimaryProxyCall { method_name, request, timeout_ms: timeout.as_millis() as u64 };
+        decode_proxied_response::<M>(self.client.call(self.side, address, call, timeout).await??)
     }
 
     /// Returns the address at `index` if that coordinator is the primary, or becomes it within a second. Otherwise, with

@@ -7,15 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_dpf::UPDATE_BATCH_SIZE;
-
 use super::{CordonPeriod, Fault};
 use crate::{TIMING, WorkerId, WorkerLoad};
 
 /// A time, or a count of failed tasks, is evidence above this multiple of the median.
 const LATE_FACTOR: u32 = 10;
-/// A pass that yields to other threads is already 10 times slower than one that does not.
-const LATE_PASS_FACTOR: u32 = 2 * LATE_FACTOR;
 /// A slow majority sets the median itself, so a time is also evidence above this multiple of the second shortest.
 const MAJORITY_LATE_FACTOR: u32 = 100;
 const MIN_FAILED_TASK_COUNT: u32 = 3;
@@ -58,16 +54,9 @@ struct Cordon {
 impl FailureDetector {
     /// Records the times in a report of the worker `id`.
     pub fn record_load(&mut self, now: Duration, id: WorkerId, load: &WorkerLoad) {
-        let sample = |duration| Sample { duration, time: Some(now) };
         for (fault, milliseconds) in [(Fault::SlowDisk, load.disk_time_ms), (Fault::Stalled, load.stall_ms)] {
-            self.samples.entry(fault).or_default().insert(id, sample(Duration::from_millis(milliseconds.into())));
-        }
-        // A worker repeats its rate until it has run another pass.
-        let passes = self.samples.entry(Fault::SlowEvaluation).or_default();
-        match Duration::from_secs(UPDATE_BATCH_SIZE as u64).checked_div(load.uploads_per_second) {
-            Some(duration) if passes.get(&id).is_some_and(|last| last.duration == duration) => {}
-            Some(duration) => _ = passes.insert(id, sample(duration)),
-            None => _ = passes.remove(&id),
+            let sample = Sample { duration: Duration::from_millis(milliseconds.into()), time: Some(now) };
+            self.samples.entry(fault).or_default().insert(id, sample);
         }
     }
 
@@ -152,9 +141,8 @@ impl FailureDetector {
                 + if is_lasting { TIMING.lasting_evidence_lifetime } else { TIMING.evidence_lifetime }
         });
         self.history.retain(|_, (_, end_time)| now < *end_time + 2 * TIMING.max_cordon_duration);
-        self.evaluate_samples(Fault::SlowDisk, LATE_FACTOR, TIMING.min_late_disk_time);
-        self.evaluate_samples(Fault::Stalled, LATE_FACTOR, TIMING.min_late_stall_time);
-        self.evaluate_samples(Fault::SlowEvaluation, LATE_PASS_FACTOR, TIMING.min_late_pass_time);
+        self.evaluate_samples(Fault::SlowDisk, TIMING.min_late_disk_time);
+        self.evaluate_samples(Fault::Stalled, TIMING.min_late_stall_time);
         for (id, fault) in self.list_confirmed(now, workers) {
             self.start_cordon(now, id, fault);
         }
@@ -183,7 +171,7 @@ impl FailureDetector {
     }
 
     /// Turns each new sample that is late into evidence of `fault`. One that is not late refutes the earlier evidence.
-    fn evaluate_samples(&mut self, fault: Fault, factor: u32, min_late_time: Duration) {
+    fn evaluate_samples(&mut self, fault: Fault, min_late_time: Duration) {
         let Some(samples) = self.samples.get_mut(&fault) else { return };
         let healthy = samples.iter().filter(|(id, _)| !self.cordons.contains_key(id));
         let mut durations = Vec::from_iter(healthy.map(|(_, sample)| sample.duration));
@@ -191,7 +179,7 @@ impl FailureDetector {
         let majority_limit = durations
             .get(1)
             .map_or(Duration::MAX, |time| TIMING.min_late_majority_time.max(MAJORITY_LATE_FACTOR * *time));
-        let limit = min_late_time.max(factor * get_median(durations.into_iter())).min(majority_limit);
+        let limit = min_late_time.max(LATE_FACTOR * get_median(durations.into_iter())).min(majority_limit);
         let evaluate =
             |(&id, sample): (&WorkerId, &mut Sample)| Some((id, sample.time.take()?, sample.duration > limit));
         for (target, time, is_late) in Vec::from_iter(samples.iter_mut().filter_map(evaluate)) {

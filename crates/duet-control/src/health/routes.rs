@@ -115,11 +115,7 @@ impl RouteSelector {
 
     /// Returns the report of a worker that has these routes to its own operator, and `peer_routes` to its `peer_neighbors`.
     pub fn create_report(&self, now: Duration, peer_routes: &Self, peer_neighbors: Vec<WorkerId>) -> LinkReport {
-        let is_answering = |id: &WorkerId| {
-            let link = peer_routes.get_link(*id);
-            !link.state.lacks_direct_route()
-                && link.answer_time.is_some_and(|time| now < time + TIMING.link_report_lifetime)
-        };
+        let is_answering = |id: &WorkerId| peer_routes.is_answering(now, *id);
         let answering_peers = Vec::from_iter(peer_neighbors.iter().copied().filter(is_answering));
         LinkReport {
             unreachable_workers: self
@@ -134,6 +130,13 @@ impl RouteSelector {
                 .answer_period
                 .is_some_and(|(first, last)| last >= first + TIMING.ping_timeout),
         }
+    }
+
+    /// Returns whether `id` has just answered without a proxy.
+    pub fn is_answering(&self, now: Duration, id: WorkerId) -> bool {
+        let link = self.get_link(id);
+        !link.state.lacks_direct_route()
+            && link.answer_time.is_some_and(|time| now < time + TIMING.link_report_lifetime)
     }
 
     /// Returns the number of links whose direct route does not work.

@@ -111,19 +111,6 @@ fn a_saturated_operator_with_random_stalls_cordons_nobody() {
 }
 
 #[test]
-fn a_slow_rate_counts_once_for_each_pass() {
-    let mut harness = Harness::new(3);
-    let get_load = |slow_rate| {
-        move |number| WorkerLoad { uploads_per_second: if number == 0 { slow_rate } else { 500 }, ..create_load(0, 0) }
-    };
-    harness.run_with_loads(60 * SECOND, get_load(5));
-    assert_eq!(harness.list_faults(), []);
-    harness.run_with_loads(SECOND, get_load(4));
-    assert_eq!(harness.list_faults(), [(0, Fault::SlowEvaluation)]);
-    assert_eq!(harness.measure_recovery(), TIMING.min_cordon_duration);
-}
-
-#[test]
 fn a_cordon_ends_only_with_a_probe_and_without_evidence() {
     let mut harness = Harness::new(3);
     harness.run_for(60 * SECOND, |detector, now, id| {

@@ -2,7 +2,7 @@
 
 use duet_control::WorkerId;
 use duet_protocol::Payload;
-use duet_transport::{Padding, RpcError};
+use duet_transport::{Method, Padding, RpcError};
 
 use super::method::{COORDINATOR, PEER_WORKER, WORKER, define_methods};
 
@@ -25,4 +25,14 @@ define_methods! {
         -> Result<Payload, RpcError>, callers: [WORKER], bulk: true;
     /// Returns the number of requests of phones that this worker is processing for other workers, or has yet to evaluate.
     Worker GetBacklog {} -> u32, callers: [WORKER, PEER_WORKER];
+}
+
+/// Returns the name and the bytes with which a proxy passes `request` on.
+pub(crate) fn encode_proxied_request<M: Method>(request: &M) -> (String, Payload) {
+    (M::NAME.into(), borsh::to_vec(request).expect("writing to a vector succeeds").into())
+}
+
+pub(crate) fn decode_proxied_response<M: Method>(response: Payload) -> Result<M::Response, RpcError> {
+    borsh::from_slice(&response)
+        .map_err(|error| RpcError::NoAnswer(format!("cannot decode a proxied response of {}: {error}", M::NAME)))
 }

@@ -84,9 +84,12 @@ impl<S: StateMachine> LeadershipMonitor<S> {
     pub(super) async fn resign_leadership(&self) {
         let has_successor = || self.replica.get_primary_address().is_some_and(|address| address != self.address);
         let transfer = async {
-            let is_transferring = self.replica.transfer_leadership(None).await.is_ok();
-            while is_transferring && !has_successor() {
-                sleep(TIMING.retry_delay).await;
+            if self.is_primary() && !self.sibling_addresses.is_empty() {
+                tracing::info!("transferring the leadership, because this coordinator stops");
+                _ = self.replica.transfer_leadership(None).await;
+                while !has_successor() {
+                    sleep(TIMING.retry_delay).await;
+                }
             }
         };
         _ = timeout(TIMING.handover_delay / 2, transfer).await;

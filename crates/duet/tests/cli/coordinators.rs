@@ -76,6 +76,19 @@ async fn any_call_to_a_silent_primary_ends_when_it_has_a_successor() {
 }
 
 #[tokio::test]
+async fn a_primary_transfers_its_leadership_before_it_stops() {
+    let (_directory, cluster) = start_cluster_with(|options| options.workers_per_operator = 1).await;
+    let (admin, mut first) = (cluster.get_admin(Party::Leader).unwrap(), String::new());
+    wait_until("there is a primary", async || admin.find_primary().await.map(|address| first = address).is_ok()).await;
+    let index = list_coordinators(&cluster).iter().position(|address| *address == first).unwrap();
+    let id = NodeId { party: Party::Leader, role: NodeRole::Coordinator, index };
+    cluster.terminate(id).unwrap();
+    let log = fs::read_to_string(&cluster.get_node(id).unwrap().log_file).unwrap();
+    assert!(log.contains("transferring the leadership, because this coordinator stops"), "{log}");
+    wait_until("there is a successor", async || admin.get_ledger_status().await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn a_worker_whose_clock_is_a_month_off_is_told_the_majoritys_time() {
     const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 

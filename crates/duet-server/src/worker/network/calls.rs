@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::links::ProxySearch;
 use super::{Link, Network};
 use crate::Failure;
-use crate::api::{CoordinatorProxyCall, ProxiedCall, ProxyCall};
+use crate::api::{CoordinatorProxyCall, ProxiedCall, ProxyCall, decode_proxied_response, encode_proxied_request};
 use crate::worker::view::wait_for_value;
 
 /// The most workers that one hedged call tries.
@@ -169,7 +169,7 @@ impl Network {
         request: M,
         timeout: Duration,
     ) -> Result<Result<M::Response, RpcError>, RpcError> {
-        let encode_request = || borsh::to_vec(&request).expect("writing to a vector succeeds").into();
+        let find_address = |link| self.find_address(link, self.get_state(link).get_route() == Some(Route::Socket));
         // The proxy gives up first, so that its answer tells its own failure from the target's.
         let timeout_ms = (timeout.as_millis() * 2 / 3) as u64;
         let response = match route {
@@ -178,20 +178,18 @@ impl Network {
                 return self.client.call(side, &address, request, timeout).await.map(Ok);
             }
             Route::Proxy(proxy) => {
-                let (proxy, is_peer) = ((Side::Own, proxy), side == Side::Peer);
-                let call =
-                    ProxyCall { is_peer, target, method_name: M::NAME.into(), request: encode_request(), timeout_ms };
-                let address = self.find_address(proxy, self.get_state(proxy).get_route() == Some(Route::Socket))?;
-                self.client.call(Side::Own, &address, call, timeout).await?
+                let (method_name, request) = encode_proxied_request(&request);
+                let call = ProxyCall { is_peer: side == Side::Peer, target, method_name, request, timeout_ms };
+                self.client.call(Side::Own, &find_address((Side::Own, proxy))?, call, timeout).await?
             }
             Route::Coordinator(index) => {
-                let call = ProxiedCall { method_name: M::NAME.into(), request: encode_request() };
+                let (method_name, request) = encode_proxied_request(&request);
+                let call = ProxiedCall { method_name, request };
                 let call = CoordinatorProxyCall { address: self.find_address(link, false)?, call, timeout_ms };
                 self.client.call(Side::Own, &self.get_coordinators()[index], call, timeout).await?
             }
         };
-        let create_error = |error| RpcError::NoAnswer(format!("cannot decode a proxied response: {error}"));
-        Ok(response.and_then(|response| borsh::from_slice(&response).map_err(create_error)))
+        Ok(response.and_then(decode_proxied_response::<M>))
     }
 
     pub(super) fn get_coordinators(&self) -> &[String] {

@@ -12,7 +12,7 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{Member, RouteSelector, WorkerId, WorkerInfo};
+use duet_control::{LinkState, Member, RouteSelector, WorkerId, WorkerInfo};
 use duet_protocol::Payload;
 use duet_transport::{Client, Role, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -108,8 +108,14 @@ impl Network {
         let shares_zone =
             |member: &Member| side == Side::Own && holders.iter().any(|holder| member.info.shares_zone(holder));
         neighbors.sort_by_key(|member| shares_zone(member));
-        neighbors.truncate(NEIGHBOR_COUNT);
         let (routes, now) = (self.get_routes(side).borrow(), self.get_time());
+        let further = neighbors.split_off(NEIGHBOR_COUNT.min(neighbors.len()));
+        if side == Side::Peer {
+            // Each neighbor without a route is replaced by a further worker that has answered a probe.
+            let broken = neighbors.iter_mut().filter(|member| routes.get_state(member.id) == LinkState::Broken);
+            let answering = further.into_iter().filter(|member| routes.is_answering(now, member.id));
+            broken.zip(answering).for_each(|(neighbor, replacement)| *neighbor = replacement);
+        }
         neighbors.sort_by_cached_key(|member| {
             let (health, load) = routes.rank_member(now, member, rand::random());
             (health, shares_zone(member), load)

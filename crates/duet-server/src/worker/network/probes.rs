@@ -13,6 +13,9 @@ use super::links::has_link_fault;
 use crate::Failure;
 use crate::api::{BulkPing, Ping};
 
+/// Enough to find a worker that answers if most do not, without a connection to each worker of a large operator.
+const MAX_PEER_PROBE_COUNT: usize = 32;
+
 impl Network {
     /// Checks the links that calls have found in doubt, and a few others periodically. Without those, an operator that
     /// gets no uploads would find an isolated worker only when a round waits for it.
@@ -88,12 +91,19 @@ impl Network {
         }
     }
 
-    /// Probes one neighbor in the other operator, or all of them once a link has failed.
+    /// Probes one neighbor in the other operator, all of them once a link is late, and further workers once one is broken.
     fn probe_peer_operator(&self) {
-        let count = if self.peer_routes.borrow().count_faulty_links() == 0 { 1 } else { usize::MAX };
-        for neighbor in self.list_neighbors(Side::Peer, |_| true).iter().take(count) {
-            self.request_check((Side::Peer, neighbor.get_id()));
+        let mut targets = Vec::from_iter(self.list_neighbors(Side::Peer, |_| true).iter().map(WorkerInfo::get_id));
+        let directory = self.view.get_directory(Side::Peer);
+        let active =
+            directory.rotate_members(directory.locate_member(self.identity.id)).filter(|member| member.is_active());
+        let active = Vec::from_iter(active.map(|member| member.id));
+        if active.iter().any(|id| self.is_link_broken(Side::Peer, *id)) {
+            targets.extend(active.into_iter().take(MAX_PEER_PROBE_COUNT));
+        } else if self.peer_routes.borrow().count_faulty_links() == 0 {
+            targets.truncate(1);
         }
+        targets.into_iter().for_each(|id| self.request_check((Side::Peer, id)));
     }
 
     fn list_peer_states(&self) -> Vec<LinkState> {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::disk::DiskMode;
 use crate::endpoint::Message;
-use crate::hung_disks::run_until_condition;
+use crate::hung_disks::{get_worker_status, run_until_condition};
 use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, set_down};
 use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
@@ -261,5 +261,16 @@ fn the_first_round_does_not_wait_for_each_of_many_blocked_workers() {
         let mut scenario = start_with_blocked_workers(directory, 24, 18, has_trigger);
         scenario.run_for(25);
         scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// Several of the leader's workers have only blocked neighbors. The control stops those instead.
+#[test]
+fn a_worker_whose_neighbors_are_all_blocked_finds_others_in_the_other_operator() {
+    assert_within_limit("workers that are cut off or cordoned", 0, |directory, has_trigger| {
+        let mut scenario = start_with_blocked_workers(directory, 16, 14, has_trigger);
+        scenario.run_for(15);
+        let statuses = scenario.list_workers(Party::Leader).into_iter().map(|id| get_worker_status(&scenario, id));
+        statuses.filter(|status| status.load.is_cut_off || status.state.get_fault().is_some()).count() as u64
     });
 }
