@@ -69,6 +69,7 @@ const FAILURE_PREFIX: &str = "FAILURE ";
 const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("ack", 1),
     ("fetch", 1),
+    ("page fetch", 200),
     ("Expired answer", 24),
     ("InvalidProof answer", 24),
     ("OutOfRange answer", 100),

@@ -175,7 +175,7 @@ fn draw_job_delay() -> Duration {
     let (slowdown, pass_duration) = HARDWARE.with_borrow(|hardware| (hardware.slowdown, hardware.pass_duration));
     let delay = match trace::get_last_pass_kind().as_deref() {
         None => draw_duration(0..3),
-        Some("arrival" | "check" | "fetch") => draw_duration(20..40),
+        Some("arrival" | "check" | "fetch" | "page_fetch") => draw_duration(20..40),
         Some(_) => pass_duration.mul_f64(rand::random_range(0.5..1.0)),
     };
     delay + delay.min(Duration::from_millis(40)) * slowdown

@@ -1,5 +1,7 @@
 //! An unreliable phone. It seals real requests, and sends them to the workers' HTTP routers.
 
+mod refresh;
+
 use std::sync::Arc;
 use std::time::Duration;
 

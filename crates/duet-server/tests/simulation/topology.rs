@@ -87,6 +87,10 @@ impl Topology {
             parameters.learning.unit = 64;
             parameters.catalog_rows = 1100;
         }
+        if parameters.seed.is_multiple_of(14) {
+            // The time to build an index grows with the square of a small catalog.
+            (parameters.learning.rule, parameters.catalog_rows) = (Rule::Ranking, 1100);
+        }
         // Only a crowd fills segments and passes, and has rounds that are larger than the uploads in flight.
         let is_crowded = rand::random_bool(0.08);
         let (phone_count, round_size) = match is_crowded {

@@ -154,7 +154,8 @@ impl World {
         let update_kinds =
             if self.faults.has_only_stuck_bit() { vec![UpdateKind::Small] } else { UpdateKind::draw_mix(has_guard) };
         let upload_interval = Duration::from_millis(choose(&[1, 1000]));
-        for index in 0..self.topology.phone_count {
+        let has_index = self.topology.deployment.get_parameters().learning.rule == duet_model::Rule::Ranking;
+        for index in 0..self.topology.phone_count + usize::from(has_index) {
             let phone = Phone {
                 topology: self.topology.clone(),
                 endpoint: self.network.create_endpoint(id),
@@ -164,7 +165,13 @@ impl World {
                 upload_interval,
                 end_time: self.faults.end_time,
             };
-            self.phones.push(self.nodes[&id].process.as_ref().unwrap().runtime.spawn(phone.run_sessions()));
+            let runtime = &self.nodes[&id].process.as_ref().unwrap().runtime;
+            let is_training = index < self.topology.phone_count;
+            self.phones.push(if is_training {
+                runtime.spawn(phone.run_sessions())
+            } else {
+                runtime.spawn(phone.run_refreshes())
+            });
         }
     }
 

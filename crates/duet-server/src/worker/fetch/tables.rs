@@ -85,6 +85,10 @@ impl ServingTables {
         self.loaded.borrow().last().map(|table| table.get_version())
     }
 
+    pub(crate) fn get_loaded_record(&self) -> Option<Arc<SignedVersion>> {
+        self.loaded.borrow().last().map(|table| table.locations.version.clone())
+    }
+
     /// Returns the widths of the newest loaded version, once that is `min_version` or a later one.
     pub(crate) async fn wait_for_widths(&self, min_version: Version) -> VersionWidths {
         wait_for_value(&self.widths, |widths| widths.clone().filter(|widths| widths.version >= min_version)).await

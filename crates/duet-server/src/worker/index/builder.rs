@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::schedule::IndexState;
+use super::schedule::{IndexState, classify_index};
 use super::store::IndexStore;
 use crate::Failure;
 use crate::api::{SignIndex, StartIndexBuild};
@@ -32,9 +32,9 @@ use crate::worker::{Identity, Shared, route};
 
 /// The pause after a build is this multiple of its duration, so that builds take under 5% of one core.
 const PAUSE_FACTOR: u32 = 20;
-/// An index outlasts its successor's build, so a refresh has at least this long.
+/// An index stays in memory during this pause after its successor's build, so a refresh has at least this long.
 const MIN_PAUSE: Duration = Duration::from_secs(5);
-/// The pause after an attempt that has built nothing.
+/// The pause after a failure. Each further failure adds the duration of its build, up to [`PAUSE_FACTOR`] times.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The helper holds a request for its signature this long.
 const SIGNATURE_WAIT: Duration = Duration::from_secs(1);
@@ -49,9 +49,18 @@ pub(super) struct IndexBuilder {
     network: Arc<Network>,
     tables: Arc<ServingTables>,
     store: Arc<IndexStore>,
-    /// Leader: the earliest time of the next attempt to replace a missing index, and an outdated one.
-    start_times: Mutex<[Instant; 2]>,
+    attempts: Mutex<Attempts>,
     helper_build: watch::Sender<HelperBuild>,
+}
+
+/// The leader's attempts to publish an index.
+#[derive(Clone, Copy, Default)]
+struct Attempts {
+    last_end_time: Option<Instant>,
+    /// The duration of the last attempt's own build, or zero if it failed before that.
+    build_time: Duration,
+    /// The failures since the last success.
+    failure_count: u32,
 }
 
 #[derive(Clone, Default)]
@@ -83,7 +92,7 @@ impl IndexBuilder {
             network: shared.network.clone(),
             tables,
             store,
-            start_times: Mutex::new([Instant::now(); 2]),
+            attempts: Mutex::default(),
             helper_build: watch::Sender::default(),
         }
     }
@@ -95,30 +104,27 @@ impl IndexBuilder {
         }
     }
 
-    /// Leader: builds, co-signs and loads the index of the newest loaded version, if `state` calls for one and this worker is
-    /// the first.
-    pub(super) async fn build_if_due(&self, state: IndexState) {
-        let start_time = match state {
-            IndexState::Missing => self.start_times.lock()[0],
-            IndexState::Outdated => self.start_times.lock()[1],
+    /// Leader: builds, co-signs and loads the index of the newest loaded version, if that is due and this worker is the first.
+    pub(super) async fn build_if_due(&self) {
+        let Some(loaded) = self.tables.get_loaded_record().filter(|_| self.is_first_worker()) else { return };
+        let (parameters, version) = (self.identity.deployment.get_parameters(), loaded.record.version);
+        let Attempts { last_end_time, build_time, failure_count } = *self.attempts.lock();
+        let pause = match classify_index(parameters, &loaded.record, self.store.get_newest_record().as_ref()) {
             IndexState::Current | IndexState::Unused => return,
+            _ if failure_count > 0 => RETRY_DELAY + build_time * (failure_count - 1).min(PAUSE_FACTOR),
+            IndexState::Missing => Duration::ZERO,
+            IndexState::Outdated => MIN_PAUSE.max(build_time * PAUSE_FACTOR),
         };
-        // The version that makes the index due may still be loading.
-        let version = self
-            .tables
-            .get_loaded_version()
-            .filter(|version| Some(*version) > self.store.get_newest_record().map(|record| record.version));
-        let Some(version) = version.filter(|_| Instant::now() >= start_time && self.is_first_worker()) else { return };
-        let start_time = Instant::now();
-        let result = self.publish_index(version).await;
-        let (now, pause) = (Instant::now(), MIN_PAUSE.max(PAUSE_FACTOR * start_time.elapsed()));
-        *self.start_times.lock() = match result {
-            Ok(()) => [now, now + pause],
-            Err(error) => {
-                tracing::warn!(%version, error = format!("{error:#}"), "cannot publish an index");
-                [now + RETRY_DELAY.max(start_time.elapsed()); 2]
-            }
-        };
+        if last_end_time.is_some_and(|time| time.elapsed() < pause) {
+            return;
+        }
+        let mut build_time = Duration::ZERO;
+        let result = self.publish_index(version, &mut build_time).await;
+        if let Err(error) = &result {
+            tracing::warn!(%version, error = format!("{error:#}"), "cannot publish an index");
+        }
+        let failure_count = if result.is_ok() { 0 } else { failure_count.saturating_add(1) };
+        *self.attempts.lock() = Attempts { last_end_time: Some(Instant::now()), build_time, failure_count };
     }
 
     /// Helper: frees a finished build that the leader has not signed, if it is not newer than `version`.
@@ -135,7 +141,7 @@ impl IndexBuilder {
         servers.map(|member| member.id).min() == Some(self.identity.id)
     }
 
-    async fn publish_index(&self, version: Version) -> Result<()> {
+    async fn publish_index(&self, version: Version, build_time: &mut Duration) -> Result<()> {
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
         let helper = helpers.first().context("the helper has no serving worker")?.get_id();
         let start_helper = async {
@@ -147,9 +153,10 @@ impl IndexBuilder {
         let (copy, ()) = tokio::try_join!(biased; self.copy_version(version), start_helper)?;
         let start_time = Instant::now();
         let build = self.build_index(copy).await;
+        *build_time = start_time.elapsed();
         let key = self.keyring.get_secrets()?.derive_receipt_key();
         let signed = Signed::new(&key, self.identity.deployment.get_id(), build.record.clone());
-        let helper_timeout = MIN_HELPER_TIMEOUT + PAUSE_FACTOR * start_time.elapsed();
+        let helper_timeout = MIN_HELPER_TIMEOUT + *build_time * PAUSE_FACTOR;
         let helper_signature = timeout(helper_timeout, self.request_signature(helper, &signed)).await;
         let helper_signature = helper_signature.with_context(|| format!("the helper is {helper_timeout:?} late"))??;
         self.load_build(&build, signed.signature, helper_signature).await

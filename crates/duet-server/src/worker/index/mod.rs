@@ -112,7 +112,7 @@ impl IndexService {
                 self.replicator.copy_newer_index(is_audit).await;
             }
             if self.identity.party == Party::Leader {
-                self.builder.build_if_due(classify()).await;
+                self.builder.build_if_due().await;
             } else if let Some(record) = self.store.get_newest_record() {
                 self.builder.discard_build(record.version);
             }

@@ -7,6 +7,7 @@ mod answers;
 mod chain;
 mod changes;
 mod cordons;
+mod indexes;
 mod losses;
 mod models;
 mod progress;
@@ -55,6 +56,7 @@ pub struct Checkers {
     pub cordons: cordons::CordonChecker,
     /// Set in a run that loses data.
     pub losses: Option<losses::LossChecker>,
+    pub indexes: indexes::IndexChecker,
     pub models: models::ModelChecker,
     pub progress: progress::ProgressChecker,
     pub storage: storage::StorageChecker,
@@ -80,6 +82,7 @@ impl Checkers {
             changes: changes::ChangeChecker::new(topology.clone()),
             cordons: cordons::CordonChecker::new(topology.clone()),
             losses: None,
+            indexes: indexes::IndexChecker::default(),
             models: models::ModelChecker::new(topology.clone()),
             progress: progress::ProgressChecker::default(),
             storage: storage::StorageChecker::new(topology.clone()),

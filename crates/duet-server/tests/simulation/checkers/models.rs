@@ -96,6 +96,13 @@ impl ModelChecker {
         count_occurrence("fetch");
     }
 
+    /// Returns the rows of `version` as phones fetch them, with `None` for those that await a reversal.
+    pub fn list_served_rows(&self, version: Version) -> Vec<Option<Row>> {
+        let model = self.models.get(version.0 as usize).expect("P3: only a published version has an index");
+        let failed_rows = &self.failed_rows[version.0 as usize];
+        (0..).zip(model).map(|(index, row)| (!failed_rows.contains(&index)).then(|| serve_row(row))).collect()
+    }
+
     fn add_noise(&self, context: NoiseContext, rows: &mut [Row]) {
         let deployment = &self.topology.deployment;
         let Some(settings) = &deployment.get_parameters().learning.noise else { return };
