@@ -18,6 +18,7 @@ use crate::{Backend, Error, MAX_ROWS};
 
 /// With 4 more free words than this, a list has no solution with probability 2^-40.
 pub(crate) const PARITY_COUNT: usize = SLOT_COUNT - MAX_ROWS - 4;
+const _: () = assert!(PARITY_COUNT.is_multiple_of(8) && SLOT_COUNT.is_multiple_of(8));
 /// The largest catalog has 388 payloads.
 const MAX_SENT_COUNT: usize = 388 - PARITY_COUNT;
 
@@ -170,10 +171,10 @@ mod tests {
         for (input_count, word_tiles) in (1..=9).flat_map(|count| (1..=5).map(move |tiles| (count, tiles))) {
             let mut inputs = Words::new_zeroed(input_count, word_tiles).tiles;
             rng.fill_bytes(bytemuck::cast_slice_mut(&mut inputs));
-            let elements = &Vec::from_iter((0..3 * input_count).map(|_| rng.random::<u8>()));
-            let coefficients = Coefficients { elements, input_stride: 3, output_stride: 1 };
+            let elements = &Vec::from_iter((0..16 * input_count).map(|_| rng.random::<u8>()));
+            let coefficients = Coefficients { elements, input_stride: 16, output_stride: 1 };
             let compute_products = |backend: Backend| {
-                let outputs = &mut Words::new_zeroed(3, word_tiles).tiles;
+                let outputs = &mut Words::new_zeroed(16, word_tiles).tiles;
                 backend.run_kernel(AddProducts { coefficients, word_tiles, inputs: &inputs, outputs });
                 bytemuck::pod_collect_to_vec::<_, u8>(outputs)
             };

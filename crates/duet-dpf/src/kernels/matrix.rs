@@ -26,6 +26,7 @@ pub(crate) struct AddProducts<'a> {
     pub(crate) coefficients: Coefficients<'a>,
     pub(crate) word_tiles: usize,
     pub(crate) inputs: &'a [Tile],
+    /// A multiple of 8 words.
     pub(crate) outputs: &'a mut [Tile],
 }
 
@@ -33,7 +34,15 @@ impl Kernel for AddProducts<'_> {
     type Output = ();
 
     #[inline(always)]
-    fn run<V: Vector>(mut self) {
+    fn run<V: Vector>(self) {
+        V::add_matrix_products(self);
+    }
+}
+
+impl AddProducts<'_> {
+    /// The method of a back end that cannot multiply in GF(256).
+    #[inline(always)]
+    pub(super) fn look_up_products<V: Vector>(mut self) {
         for first_tile in (0..self.word_tiles).step_by(2) {
             match self.word_tiles - first_tile {
                 1 => self.add_columns::<V, 1>(first_tile),
@@ -41,9 +50,7 @@ impl Kernel for AddProducts<'_> {
             }
         }
     }
-}
 
-impl AddProducts<'_> {
     /// Processes `N` tiles of each word. A product is the sum of two multiples, one for each half of the coefficient.
     #[inline(always)]
     fn add_columns<V: Vector, const N: usize>(&mut self, first_tile: usize) {

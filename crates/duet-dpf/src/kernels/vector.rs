@@ -2,6 +2,7 @@
 
 use bytemuck::Pod;
 
+use super::AddProducts;
 use super::fetch::BitMatrices;
 use crate::prg::{BLOCK_BYTES, Block};
 
@@ -19,6 +20,12 @@ pub(crate) trait Vector: Pod {
     /// Runs `step`, which must be `#[inline(always)]`, as a function of its own with the back end's instructions. The
     /// time to compile a function grows faster than its size, so a large kernel consists of such steps.
     fn run_step(step: impl FnOnce());
+
+    /// Runs the kernel of the code.
+    #[inline(always)]
+    fn add_matrix_products(kernel: AddProducts) {
+        kernel.look_up_products::<Self>();
+    }
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;

@@ -7,6 +7,7 @@ use std::arch::x86_64::*;
 use bytemuck::{cast, cast_mut};
 
 use super::{define_backend, intrinsic_methods, sse};
+use crate::kernels::AddProducts;
 use crate::kernels::vector::Vector;
 use crate::prg::Block;
 
@@ -22,6 +23,7 @@ impl Vector for Avx512 {
 
     intrinsic_methods! {
         fn run_step(step: impl FnOnce()) { run_with_features(step) }
+        fn add_matrix_products(kernel: AddProducts) { gfni::add_matrix_products(kernel) }
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
         fn splat_pair(blocks: &[Block; 2]) -> Self { Self(_mm512_broadcast_i64x4(cast(*blocks))) }
         fn store_block(self, index: usize, destination: &mut Block) {

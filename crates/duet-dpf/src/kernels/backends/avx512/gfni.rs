@@ -8,6 +8,7 @@ use super::Avx512;
 use crate::kernels::backends::intrinsic_methods;
 use crate::kernels::fetch::{BitMatrices, Column, Matrices};
 use crate::kernels::vector::Vector;
+use crate::kernels::{AddProducts, Coefficients};
 
 /// The bytes `1 << j` in ascending order.
 const UNIT_VECTORS: u64 = 0x8040_2010_0804_0201;
@@ -23,6 +24,24 @@ const LANE_RESTORATION: [u8; 64] = {
         index += 1;
     }
     indices
+};
+
+/// For each element `c` of GF(256): bit `7 - m` of byte `k` is bit `k` of `c X^m`.
+static PRODUCT_MATRICES: [u64; 256] = {
+    let (mut matrices, mut index) = ([0; 256], 0);
+    while index < 256 * 8 {
+        let (mut product, power, mut bit) = (index as u64 / 8, index % 8, 0);
+        while bit < power {
+            (product, bit) = (product << 1 ^ ((product >> 7) * 0x11b), bit + 1);
+        }
+        bit = 0;
+        while bit < 8 {
+            matrices[index / 8] |= (product >> bit & 1) << (8 * bit + 7 - power);
+            bit += 1;
+        }
+        index += 1;
+    }
+    matrices
 };
 
 /// A word lists the records from the last to the first, because GFNI numbers the rows of a matrix from its top byte.
@@ -81,6 +100,46 @@ intrinsic_methods! {
     // Bit `i` of byte `j` of each 64-bit word becomes the bit of its byte `7 - i` that byte `j` of `selectors` has set.
     fn transpose_bits(words: Avx512, selectors: u64) -> Avx512 {
         Avx512(_mm512_gf2p8affine_epi64_epi8::<0>(_mm512_set1_epi64(selectors as i64), words.0))
+    }
+}
+
+#[inline(always)]
+pub(super) fn add_matrix_products(mut kernel: AddProducts) {
+    for first_tile in (0..kernel.word_tiles).step_by(2) {
+        match kernel.word_tiles - first_tile {
+            1 => add_columns::<1>(&mut kernel, first_tile),
+            _ => add_columns::<2>(&mut kernel, first_tile),
+        }
+    }
+}
+
+/// Sums `N` tiles of 8 outputs at a time in registers. An input, transposed, is the matrix that is applied to a coefficient's.
+#[inline(always)]
+fn add_columns<const N: usize>(kernel: &mut AddProducts, first_tile: usize) {
+    let AddProducts { coefficients: Coefficients { elements, input_stride, output_stride }, word_tiles, .. } = *kernel;
+    let inputs: &[Avx512] = bytemuck::cast_slice(kernel.inputs);
+    let outputs: &mut [Avx512] = bytemuck::cast_slice_mut(kernel.outputs);
+    for (group, outputs) in outputs.chunks_exact_mut(8 * word_tiles).enumerate() {
+        let mut sums = [[Avx512::splat(0); N]; 8];
+        for (input, word) in inputs.chunks_exact(word_tiles).enumerate() {
+            let elements = &elements[input * input_stride + 8 * group * output_stride..][..=7 * output_stride];
+            let mut tiles: [Avx512; N] = *word[first_tile..].first_chunk().expect("the word has these tiles");
+            for tile in &mut tiles {
+                *tile = transpose_bits(*tile, UNIT_VECTORS.swap_bytes());
+            }
+            for output in 0..8 {
+                let factor = Avx512::splat_half(PRODUCT_MATRICES[usize::from(elements[output * output_stride])]);
+                for tile in 0..N {
+                    sums[output][tile] = sums[output][tile].xor(Gfni::apply_matrix(tiles[tile], factor));
+                }
+            }
+        }
+        for output in 0..8 {
+            for tile in 0..N {
+                let sum = &mut outputs[output * word_tiles + first_tile + tile];
+                *sum = sum.xor(sums[output][tile]);
+            }
+        }
     }
 }
 
