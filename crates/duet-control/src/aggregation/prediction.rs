@@ -11,9 +11,11 @@ use duet_protocol::Version;
 /// of 64 normal lanes varies by about a sixth, so this estimates the chance that the row's next change wraps.
 const SCORE_RAMP_EIGHTHS: (u64, u64) = (5, 10);
 const FULL_SCORE: u64 = u8::MAX as u64;
-/// A row is widened at this average score. With the first value, about one round in 20 of the reference workload has a row
+/// A row is widened at this average score. With the first value, few steady rounds of the reference workload have a row
 /// with more wraps than its checksum corrects (`journal/correcting-wraps.md`).
 const THRESHOLDS: [u8; 2] = [36, 102];
+/// A single change says little about the next, so after it any score gives a row 16 bits.
+const FIRST_CHANGE_THRESHOLD: u8 = 1;
 /// The newest change weighs one in this many, once that many are known.
 const MAX_AVERAGED_ROUNDS: u8 = 4;
 /// Up to this many rows, 16 bits for all cost an upload about as much as opening it again for a further pass.
@@ -88,7 +90,8 @@ impl WidthHistory {
         let power = (allows_4_bits && scores == [0; 2])
             .then(|| update_average(self.power, self.power_count, compute_power(embedding, peak)));
         let is_narrow = |power| u64::from(power) <= POWER_UNITS * MAX_POWERS[usize::from(self.power_count)];
-        let width = match [scores[0] >= THRESHOLDS[0], scores[1] >= THRESHOLDS[1]] {
+        let threshold = if self.round_count == 0 { FIRST_CHANGE_THRESHOLD } else { THRESHOLDS[0] };
+        let width = match [scores[0] >= threshold, scores[1] >= THRESHOLDS[1]] {
             [_, true] => Width::Bits32,
             [true, false] => Width::Bits16,
             [false, false] if power.is_some_and(is_narrow) => Width::Bits4,
@@ -153,7 +156,7 @@ mod tests {
     #[test]
     fn a_steady_row_has_its_width_from_the_third_round() {
         for (lane, change, expected) in
-            [(0, 90, Bits8), (0, -130, Bits16), (65, 20_000, Bits8), (65, 70_000, Bits32), (3, i32::MIN, Bits32)]
+            [(0, 80, Bits8), (0, -130, Bits16), (65, 20_000, Bits8), (65, 70_000, Bits32), (3, i32::MIN, Bits32)]
         {
             assert_eq!(predict_widths(lane, &[change; 5]), [Bits8, Bits8, expected, expected, expected], "{change}");
         }
@@ -176,6 +179,11 @@ mod tests {
         let widths = predict(&[0, 0, 0, 70, 0, 0, 0, 0].map(|change| (change, true)));
         assert_eq!(widths[2..], [Bits4, Bits8, Bits8, Bits8, Bits8, Bits4]);
         assert_eq!(predict(&[0, 70_000, 0].map(|change| (change, true))), [Bits4, Bits32, Bits16]);
+    }
+
+    #[test]
+    fn a_row_near_the_limit_has_16_bits_only_while_one_change_is_known() {
+        assert_eq!(predict_widths(0, &[90; 5])[2..], [Bits16, Bits8, Bits8]);
     }
 
     #[test]

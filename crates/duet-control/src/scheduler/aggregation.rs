@@ -124,7 +124,10 @@ impl Aggregation {
                     self.mismatches.record_report(worker, hash);
                 }
             }
-            AggregationEvent::Built(build, verification) => self.build.record_build(*build, verification, worker),
+            AggregationEvent::Built(build, verification) => {
+                self.passes.handle_build(now);
+                self.build.record_build(*build, verification, worker);
+            }
         }
         Vec::new()
     }

@@ -18,7 +18,7 @@ use crate::aggregation::{
 };
 use crate::{WorkerCommand, WorkerId};
 
-/// Requests wait for the other shards' until none has come for this long. Two operators whose shards have reached
+/// Requests wait for the other shards' until neither a request nor a build has come for this long. Two operators whose shards have reached
 /// different passes would otherwise wait for each other.
 const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before the first pass they wait as long as the round's sums had taken, up to this. A slow shard would otherwise cost
@@ -34,8 +34,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub(super) struct Passes {
     round: Round,
     requests: BTreeSet<TotalQuery>,
-    /// When a request last arrived.
-    request_time: Duration,
+    /// When a request or a build last arrived.
+    progress_time: Duration,
     passes: Vec<PassWork>,
 }
 
@@ -60,7 +60,7 @@ struct PartWork {
 
 impl Passes {
     pub(super) fn new(round: Round) -> Self {
-        Self { round, requests: BTreeSet::new(), request_time: Duration::ZERO, passes: Vec::new() }
+        Self { round, requests: BTreeSet::new(), progress_time: Duration::ZERO, passes: Vec::new() }
     }
 
     pub(super) fn handle_request(&mut self, now: Duration, query: TotalQuery) {
@@ -68,8 +68,13 @@ impl Passes {
             && query.kind != PassKind::Predicted
             && !self.passes.iter().any(|work| work.pass.answers_query(&query));
         if is_new && self.requests.insert(query) {
-            self.request_time = now;
+            self.progress_time = now;
         }
+    }
+
+    /// Records that a shard has been built, so others may still be on their way to a request.
+    pub(super) fn handle_build(&mut self, now: Duration) {
+        self.progress_time = now;
     }
 
     /// Records the result of a part, and returns the workers that it proves to have erred.
@@ -127,9 +132,9 @@ impl Passes {
     /// Returns whether passes are due, given when the sums started and the shards that are not built yet.
     pub(super) fn are_passes_due(&self, now: Duration, start_time: Duration, unbuilt_shards: &BTreeSet<u32>) -> bool {
         let max_timeout = if self.passes.is_empty() { MAX_FIRST_GATHER_TIMEOUT } else { GATHER_TIMEOUT };
-        let timeout = self.request_time.saturating_sub(start_time).clamp(GATHER_TIMEOUT, max_timeout);
+        let timeout = self.progress_time.saturating_sub(start_time).clamp(GATHER_TIMEOUT, max_timeout);
         let requested = || self.requests.iter().map(|query| query.shard_index).collect();
-        self.has_requests() && (now >= self.request_time + timeout || unbuilt_shards.is_subset(&requested()))
+        self.has_requests() && (now >= self.progress_time + timeout || unbuilt_shards.is_subset(&requested()))
     }
 
     /// Returns whether [`Self::start_passes`] may be called. If the passes so far and the requests together have more than

@@ -70,7 +70,7 @@ fn list_announced_shards(commands: &Commands) -> Vec<Vec<u32>> {
 
 #[test]
 fn serving_workers_share_a_further_pass_unless_a_worker_has_erred() {
-    for (has_roles, is_contradicted, expected) in [(true, false, &[3, 3][..]), (true, true, &[6]), (false, false, &[6])]
+    for (has_roles, is_contradicted, expected) in [(true, false, &[4, 2][..]), (true, true, &[6]), (false, false, &[6])]
     {
         let mut harness = start_builds(has_roles, false);
         if is_contradicted {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use duet_control::WorkerCommand;
 use duet_control::aggregation::{
     AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, Source, TotalQuery,
+    Verification,
 };
+use duet_control::{ShardBuild, WorkerCommand};
 use duet_dpf::Width;
 use duet_ledger::SegmentId;
-use duet_protocol::Round;
+use duet_protocol::{Round, Version};
 
 use crate::fixture::{create_digest, create_upload};
 use crate::scheduler::{Commands, Harness, SETTLING_MS, STEP_MS, create_registration, list_assignments, list_builds};
@@ -95,6 +96,19 @@ fn a_request_waits_for_a_slow_shard_as_long_as_the_sums_have_taken() {
     request_total(&mut harness, 0, PassKind::Widened);
     assert_eq!(list_parts(&harness.run_for(5000)), []);
     assert_eq!(list_parts(&harness.run_for(SETTLING_MS)).len(), 1);
+}
+
+#[test]
+fn a_request_waits_while_shards_are_still_being_built() {
+    let mut harness = start_builds(2);
+    request_total(&mut harness, 0, PassKind::Widened);
+    for _ in 0..6 {
+        // This build has other inputs than the chain, so its shard stays unbuilt.
+        let build = ShardBuild { version: Version(1), index: 1, base: None, blobs: Vec::new(), gram_sums: None };
+        harness.report_event(1, AggregationEvent::Built(Box::new(build), Verification::Checksum));
+        assert_eq!(list_parts(&harness.run_for(1000)), []);
+    }
+    assert!(!list_parts(&harness.run_for(10_000)).is_empty());
 }
 
 #[test]
