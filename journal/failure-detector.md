@@ -71,6 +71,5 @@ The parts act on separate faults, so each row shows one part by itself: the dete
 ## Left
 
 - A worker that only the other operator cannot call, while its own calls succeed, is not cordoned. Each of its shards then waits 3 s for another owner.
-- A worker whose link to the primary is broken times out, although another worker could pass its calls on.
 - With the SDK on HTTP/2, 1 of 8 runs of `slow-workers` on two contended cores had a fetch of 12.4 s. A waiting request now also heeds a refresh that another request has caused, which cannot help a phone with one request.
 - The capped disk was imitated in the process, and not measured on a real machine.

@@ -36,3 +36,29 @@ The order of partitions fixes the first two cases. A worker is still cordoned on
   conflict, and a mixed partition was still active after 15 s. Each cordon for links now widens every worker's probes, and 1,000 of 1,000 seeds end with exactly one side.
 - **That a broken link always has a proxy to confirm it.** Proxies are active workers, so the reports of a cordoned side would end with its cordon. A confirmed link now stays
   confirmed, and a worker that is cordoned for its links needs no confirmation. An active one still does, because an overloaded worker would otherwise report everybody.
+- **That a worker with no reachable neighbor was harmless.** The old rule cordoned it. The new one does not if nobody reaches those neighbors, so it would have refused phones for as long as the
+  fault lasted. It now probes 32 further workers and replaces the neighbors.
+- **That the result would be smaller.** See below.
+
+## A worker without a link to its primary
+
+| Option | Result |
+|---|---|
+| Any neighbor acts as a gateway | About 10 lines. Gateways carry no lists and no large registration, so the worker would stay active and fail such tasks. Not built. |
+| **A neighbor passes on the encoded call** | About 75 lines, for every method. Proxies are asked only after a call has failed, because a busy primary would otherwise be left for a proxy, which ends the session. |
+
+## Size
+
+The count covers the detector, the table, routes, leadership, check-ins, gateways and the search for the primary, with comments and without tests.
+
+| | Before | After |
+|---|---|---|
+| The failure detector | 376 | 257, and 174 for the table |
+| Leadership and check-ins | 609 | 546 |
+| All lines | 2,857 | 3,009 |
+| Timers | 57 | 55 |
+| Reasons for a cordon | 8 | 8 |
+| Impairments of a coordinator | 6 | 5 |
+
+The voting, the bulk check-ins and the rule on evaluation rates are gone. 200 seeds of the progress checker pass without that rule, because leases find a slow worker.
+The rules for stalls and slow disks stay: they act within 2 s, also between rounds, and name the cause. So does `task_failed`, because no lease covers a sum that fails its hash.

@@ -97,7 +97,7 @@ impl FailureDetector {
 
     /// Cordons the worker `id` for its missed leases. No cordon ends while the latest miss is recent.
     pub fn record_missed_lease(&mut self, now: Duration, id: WorkerId) {
-        self.start_cordon(now, id, Fault::SlowEvaluation);
+        self.start_cordon(now, id, Fault::MissedLeases);
         self.cordons.entry(id).and_modify(|cordon| cordon.miss_time = Some(now));
     }
 
@@ -245,7 +245,7 @@ impl FailureDetector {
 
 /// Returns whether only work can renew or refute evidence of `fault`. A cordoned worker gets none.
 fn is_about_work(fault: Fault) -> bool {
-    matches!(fault, Fault::WrongResult | Fault::SlowEvaluation | Fault::TaskFailed)
+    matches!(fault, Fault::WrongResult | Fault::MissedLeases | Fault::TaskFailed)
 }
 
 /// Of an even number of values, returns the lower of the middle two.

@@ -33,7 +33,7 @@ pub enum Fault {
     /// It cannot connect to the other operator, and its peers can.
     PeerUnreachable,
     /// It is repeatedly late with work that its peers finish in time.
-    SlowEvaluation,
+    MissedLeases,
     /// Its tasks fail far more often than its peers'.
     TaskFailed,
 }
@@ -70,7 +70,7 @@ impl fmt::Display for Fault {
             Self::SlowDisk => "its disk is slow or hangs",
             Self::Stalled => "its process rarely runs",
             Self::PeerUnreachable => "it cannot connect to the other operator",
-            Self::SlowEvaluation => "it is late with its work",
+            Self::MissedLeases => "it is late with its work",
             Self::TaskFailed => "its tasks fail",
         })
     }

@@ -102,7 +102,7 @@ impl Scheduler {
         // Loads that are late together may all wait for one holder or relay.
         let is_single = expired.keys().filter(|id| self.membership.is_active(**id)).count() == 1;
         for (id, expiry) in expired {
-            if self.health.get_fault(id) == Some(Fault::SlowEvaluation)
+            if self.health.get_fault(id) == Some(Fault::MissedLeases)
                 || is_single && expiry.exceeds_limit(2, Duration::ZERO)
             {
                 self.health.record_missed_lease(now, id);

@@ -18,7 +18,7 @@ fn start_workers(batch_count: u32) -> Harness {
 fn list_cordoned(harness: &Harness) -> Vec<u64> {
     let is_cordoned = |number: &u64| {
         let member = harness.scheduler.get_directory().get_member(create_registration(*number).session.worker);
-        member.unwrap().state.get_fault() == Some(Fault::SlowEvaluation)
+        member.unwrap().state.get_fault() == Some(Fault::MissedLeases)
     };
     (0..WORKER_COUNT).filter(is_cordoned).collect()
 }

@@ -90,7 +90,7 @@ fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
     let mut harness = Harness::new(1);
     (0..3).for_each(|number| _ = harness.add_holder(number, &[]));
     let id = harness.workers[&0].session.worker;
-    for (round, expected) in [(Round(0), None), (Round(1), Some(Fault::SlowEvaluation))] {
+    for (round, expected) in [(Round(0), None), (Round(1), Some(Fault::MissedLeases))] {
         let segment = harness.pair.get_chain().get_batches()[&round][0].segment;
         harness.report_event(0, AggregationEvent::Claimed(segment, 32));
         assert_eq!(list_discards(&harness.run_for(PUBLICATION_TIMEOUT_MS)), [0]);

@@ -133,7 +133,7 @@ fn count_cordons_after_slowdown(mut scenario: Scenario, slowdown: u32) -> u64 {
     }
     scenario.run_for(90);
     let occurrences = create_report(Default::default()).occurrences;
-    occurrences.get(&format!("{:?} cordon", Fault::SlowEvaluation)).copied().unwrap_or(0)
+    occurrences.get(&format!("{:?} cordon", Fault::MissedLeases)).copied().unwrap_or(0)
 }
 
 /// The worker hears of no cordon, and its relays are dropped silently. A phone behind a load balancer has to wait for its answer.

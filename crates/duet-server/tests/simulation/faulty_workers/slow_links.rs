@@ -41,7 +41,7 @@ fn a_leader_worker_with_a_slow_network_card_is_cordoned_until_it_recovers() {
         scenario.run_for(10);
         limit_cards(&mut scenario, &[worker], if has_trigger { 250_000 } else { 125_000_000 });
         scenario.run_for(60);
-        assert_eq!(scenario.get_cordon(worker), has_trigger.then_some(Fault::SlowEvaluation));
+        assert_eq!(scenario.get_cordon(worker), has_trigger.then_some(Fault::MissedLeases));
         scenario.world.network.links.bottlenecks.clear();
         scenario.run_for(40);
         assert_eq!(scenario.get_cordon(worker), None);
