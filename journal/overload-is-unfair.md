@@ -18,8 +18,8 @@ response timeout, against none before. The backlog's estimate assumes at least 2
 83 s and 57 s. That is weak evidence: it is one pair of runs on a busy machine, and the second also had 13% more acks in its first 100 s. In two other pairs, other jobs left the clusters almost no
 CPU for 100 s. There 74 and 782 phones failed before the fix, and 148 and 755 with it.
 
-**Open.** The priority holds only at the worker that refused the device. A phone retries among three workers, but each service discovery can replace them, and a
-load balancer ignores them. So the gain shrinks as the cluster grows, and the case of 23 machines was not repeated.
-`a_refused_device_has_priority_at_every_worker` is expected to fail.
+**At every worker.** That priority held only at the worker that refused the device, and a phone retries among several. A table shared through the primary would cost a call for
+each refusal, when the cluster can least afford it. So the phone now carries the time in a ticket, under a key that the operator's workers share, and the table is gone.
+The price is that a worker cannot tell a used ticket: a modified client keeps its priority for 20 minutes. It gains at most 2 s of backlog, within its four requests at a worker.
 
-**Tests.** `a_refused_device_is_admitted_before_later_ones` for the memory, and `a_refused_fetch_is_admitted_at_a_backlog_that_refuses_later_ones` for the backlog.
+**Tests.** `a_refused_device_gets_memory_that_later_ones_do_not` for the memory, and `a_refused_device_has_priority_at_every_worker` for the backlog.

@@ -20,6 +20,8 @@ It adds one round trip within the leader to an ack. Behind a gateway it also add
 The same answer says whether the upload is already listed. Such a retry is now acked by its ID, and is neither stored, relayed nor evaluated. Those acks at first
 counted as successes, which hid an outage of all relays from the status. Two tests of the seeded simulation showed it, and now only the ack of a stored segment counts.
 
+The permit of an upload that the helper could not open at first stayed for 30 s, because no receipt names such an upload. One seed in 173 showed its device blocked. The worker now returns it.
+
 ## What remains
 
 Permits are only in the primary's memory, and one whose submission is refused ends after 30 s. So a device gets up to `max_device_failures` further verdicts for each

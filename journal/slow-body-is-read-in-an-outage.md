@@ -6,6 +6,6 @@
 
 **Cause.** The worker tests its availability before and after a body, and not while it arrives.
 
-**Not fixed.** No fix was tried. Refusing at once would make every brief cordon or restart of the helper discard the slow uploads that outlast it today.
+**Fix.** The worker tests it every second, and refuses the body once an outage has lasted 10 s. Refusing at once would make every brief cordon or restart of the helper discard the slow uploads that outlast it.
 
-**Test.** `a_slow_body_is_refused_once_its_worker_cannot_ack_it` is expected to fail.
+**Test.** `a_slow_body_is_refused_once_its_worker_cannot_ack_it`.

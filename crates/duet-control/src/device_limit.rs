@@ -128,6 +128,11 @@ impl DeviceLimiter {
         Screening::Check
     }
 
+    /// Ends the permit of an upload that the helper has not checked, and that no block therefore names.
+    pub fn cancel_check(&mut self, upload: &ScreenedUpload) {
+        self.pending_checks.remove_upload(upload.device, upload.id);
+    }
+
     /// Withholds the uploads in `body` whose devices have reached a limit. `body` is to be the next block of `chain`.
     pub fn limit_block(&mut self, chain: &Chain, body: &mut BlockBody) {
         let Some(limits) = chain.get_parameters().get_device_limits() else { return };

@@ -36,6 +36,8 @@ pub const BUSY_ROUND_HEADER: &str = "duet-busy-round";
 /// A request header of an upload whose body omits bytes that the worker has from an earlier request: its
 /// [`TreeId`](crate::TreeId).
 pub const TREE_HEADER: &str = "duet-tree";
+/// A request header: the [`Problem::refusal_ticket`] of the request's last refusal, which gives it priority at any worker.
+pub const REFUSAL_TICKET_HEADER: &str = "duet-refusal-ticket";
 /// The name for which every worker's certificate is valid, whatever its address.
 pub const WORKER_SERVER_NAME: &str = "worker.duet.internal";
 /// The start of the common name of every operator's certificate authority.
@@ -258,4 +260,7 @@ pub struct Problem {
     /// Whether the worker keeps the refused upload, so that a retry with [`TREE_HEADER`] may omit nearly all of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_upload: bool,
+    /// After a refusal for lack of capacity, the value for [`REFUSAL_TICKET_HEADER`]. It has at most 64 characters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal_ticket: Option<String>,
 }

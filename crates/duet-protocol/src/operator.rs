@@ -158,6 +158,11 @@ impl WorkerSecrets {
         self.noise_seed.derive(Domain::OperatorKey, &"multiset")
     }
 
+    /// Returns the key that authenticates the refusal tickets of this operator's workers.
+    pub fn derive_ticket_key(&self) -> Secret {
+        self.noise_seed.derive(Domain::OperatorKey, &"refusal ticket")
+    }
+
     /// Returns the seed of the noise in one shard of a round's total. A repeated release thus repeats the same noise.
     pub fn derive_noise_seed(&self, deployment: &Deployment, context: NoiseContext, shard_index: u32) -> Secret {
         let input = (deployment.get_id(), context.round, shard_index);

@@ -20,7 +20,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use duet_protocol::http::{BUSY_ROUND_HEADER, FETCH_PATH, Outcome, PAGES_PATH, TREE_HEADER, UPLOAD_PATH};
+use duet_protocol::http::{
+    BUSY_ROUND_HEADER, FETCH_PATH, Outcome, PAGES_PATH, REFUSAL_TICKET_HEADER, TREE_HEADER, UPLOAD_PATH,
+};
 use duet_protocol::{
     ACK_BYTES, Ack, Deployment, FetchResponse, IndexRecord, Party, Request, RequestKind, Round, UploadId, Version,
 };
@@ -89,6 +91,8 @@ pub struct Connection {
     /// The bytes of the fetches and uploads since [`Self::reset_sent_bytes`].
     sent_bytes: Arc<AtomicU64>,
     sent_bytes_recorder: Option<SentBytesRecorder>,
+    /// The `Authorization` header of the last attempt that was refused with a ticket, and that ticket, until one succeeds.
+    refusal_ticket: Arc<Mutex<Option<(HeaderValue, HeaderValue)>>>,
 }
 
 /// Stores a count of sent bytes, so that it outlasts the process.
@@ -171,6 +175,7 @@ impl Connection {
             own_pool: None,
             sent_bytes: Arc::default(),
             sent_bytes_recorder: None,
+            refusal_ticket: Arc::default(),
         })
     }
 
@@ -183,6 +188,11 @@ impl Connection {
     /// shares service discovery and the workers' health. The sockets close with it and its clones.
     pub fn with_own_sockets(&self) -> Self {
         Self { own_pool: Some(Arc::new(SocketPool::new(self.shared.options.max_idle_connections))), ..self.clone() }
+    }
+
+    /// Returns a clone that keeps its own refusal ticket, because each device has one.
+    pub(crate) fn with_own_ticket(self) -> Self {
+        Self { refusal_ticket: Arc::default(), ..self }
     }
 
     /// Starts a new count, which earlier clones do not share.
@@ -317,8 +327,19 @@ impl Connection {
             message.headers_mut().insert(BUSY_ROUND_HEADER, round.0.into());
         }
         let wait_for_link = || Box::pin(self.wait_for_link(worker));
-        let body =
-            worker.send_after(on_connected, wait_for_link, self.get_pool(), message, max_body_bytes, traffic).await?;
+        // Sent with another token, a ticket would link two subjects.
+        let authorization = message.headers()[AUTHORIZATION].clone();
+        if let Some((_, ticket)) = self.refusal_ticket.lock().as_ref().filter(|(other, _)| *other == authorization) {
+            message.headers_mut().insert(REFUSAL_TICKET_HEADER, ticket.clone());
+        }
+        let result =
+            worker.send_after(on_connected, wait_for_link, self.get_pool(), message, max_body_bytes, traffic).await;
+        match result.as_ref().map_err(find_refusal_ticket) {
+            Ok(_) => *self.refusal_ticket.lock() = None,
+            Err(Some(ticket)) => *self.refusal_ticket.lock() = Some((authorization, ticket)),
+            Err(None) => {}
+        }
+        let body = result?;
         let check_result = self.interceptor.check_response(request);
         check_result.map(|()| body).map_err(|cause| Error::NoResponse { url: worker.get_url().into(), cause })
     }
@@ -333,6 +354,12 @@ impl Connection {
             Party::Helper => &self.shared.helper,
         }
     }
+}
+
+fn find_refusal_ticket(error: &Error) -> Option<HeaderValue> {
+    const MAX_TICKET_BYTES: usize = 64;
+    let Error::Server { problem, .. } = error else { return None };
+    problem.refusal_ticket.as_ref().filter(|ticket| ticket.len() <= MAX_TICKET_BYTES)?.try_into().ok()
 }
 
 fn create_post(path: &str, token: &str, length: usize, chunks: BodyStream) -> Result<Message, Error> {

@@ -38,7 +38,10 @@ use self::store::StateStore;
 pub use self::tree::FetchedTree;
 use crate::connection::may_succeed_elsewhere;
 use crate::retry::Backoff;
-use crate::{Connection, Error, RetryPolicy, Storage, Worker};
+use crate::{Connection, Error, ErrorCode, RetryPolicy, Storage, Worker};
+
+/// An upload waits out this many refusals for overload at the worker that has its tree, because any other needs more bytes.
+const MAX_PREFERRED_REFUSALS: u32 = 2;
 
 /// The settings of a [`Phone`].
 #[derive(Clone, Debug)]
@@ -88,6 +91,7 @@ impl Phone {
         if options.upload_delay.is_empty() {
             return Err(Error::InvalidArgument(format!("upload_delay={:?} is an empty range", options.upload_delay)));
         }
+        let connection = connection.with_own_ticket();
         let home_screen = HomeScreen::open(connection.clone(), storage.load_cache().ok().flatten().as_deref());
         let (store, state) = StateStore::open(storage, connection.get_deployment().get_id())?;
         state.next_worker_url.iter().for_each(|url| connection.suggest_worker(url));
@@ -179,7 +183,7 @@ impl Phone {
         F: Future<Output = Result<T, Error>>,
     {
         let mut backoff = Backoff::new(self.options.retry);
-        let mut excluded = None;
+        let (mut excluded, mut refusal_count) = (None, 0);
         loop {
             let worker = self.connection.choose_worker_preferring(preferred.as_ref(), excluded.as_ref()).await?;
             // Boxing keeps the future of a waiting phone small.
@@ -189,8 +193,15 @@ impl Phone {
                     return Err(error);
                 }
                 Err(error) => {
-                    (preferred, excluded) =
-                        if may_succeed_elsewhere(&error) { (preferred, Some(worker)) } else { (Some(worker), None) };
+                    let holder_refused =
+                        preferred.as_ref() == Some(&worker) && error.get_code() == Some(ErrorCode::Overloaded);
+                    refusal_count += u32::from(holder_refused);
+                    let stays = holder_refused && refusal_count <= MAX_PREFERRED_REFUSALS;
+                    (preferred, excluded) = if may_succeed_elsewhere(&error) && !stays {
+                        (preferred, Some(worker))
+                    } else {
+                        (Some(worker), None)
+                    };
                     backoff.wait_after(error).await?;
                 }
             }

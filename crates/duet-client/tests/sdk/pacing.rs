@@ -52,6 +52,17 @@ async fn a_refused_fetch_is_repeated_only_in_a_window_within_the_timeout() {
 }
 
 #[tokio::test]
+async fn a_phone_carries_its_refusal_ticket_to_any_worker_until_it_is_admitted() {
+    let cluster = MockCluster::start(3);
+    let (mut phone, _) = cluster.create_phone();
+    cluster.lock().faults.extend([Window::default(), Window::default(), WINDOW].map(Fault::Overload));
+    phone.run_session(&create_ratings(5)).await.unwrap_err();
+    assert_eq!(cluster.lock().ticket_count, 2);
+    phone.run_session(&create_ratings(5)).await.unwrap();
+    assert_eq!(cluster.lock().ticket_count, 3, "only the next session's fetch has the ticket");
+}
+
+#[tokio::test]
 async fn a_session_trains_again_after_its_outbox_has_expired() {
     let cluster = MockCluster::start(1);
     let (mut phone, _) = cluster.create_phone();

@@ -178,3 +178,13 @@ fn a_pending_check_ends_with_its_block_or_with_its_segments_epochs() {
     }
     assert_eq!(leader.screen_upload(&uploads[3]), Check);
 }
+
+#[test]
+fn uploads_that_the_helper_does_not_check_use_up_no_permit() {
+    let mut leader = Leader::new(Rule::BuiltIn);
+    for _ in 0..3 {
+        let upload @ CheckedUpload { id, device, base_version, .. } = leader.create_upload();
+        assert_eq!(leader.screen_upload(&upload), Screening::Check);
+        leader.limiter.cancel_check(&ScreenedUpload { id, device, base_version });
+    }
+}

@@ -105,6 +105,7 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
     let [type_uri, title, detail] = ["type", "title", "detail"].map(String::from);
     fuzz_json(&Problem {
         has_upload: true,
+        refusal_ticket: Some("1-2".into()),
         type_uri,
         status: code.get_status(),
         title,

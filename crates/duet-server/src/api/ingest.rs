@@ -35,8 +35,9 @@ define_methods! {
     /// hash of `transcript` with that part computed again. Without a transcript, it only opens the upload.
     Worker RepeatCheck { upload: Payload, transcript: Option<Box<CheckTranscript>> }
         -> Result<Option<Digest>, Failure>, callers: [WORKER], bulk: true;
-    /// Leader: returns for each upload whether it may be checked.
-    Primary ScreenUploads { uploads: Vec<ScreenedUpload> } -> Vec<Screening>, callers: [WORKER];
+    /// Leader: returns for each upload whether it may be checked. It first ends the permits of `unchecked_uploads`.
+    Primary ScreenUploads { uploads: Vec<ScreenedUpload>, unchecked_uploads: Vec<ScreenedUpload> }
+        -> Vec<Screening>, callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
 }

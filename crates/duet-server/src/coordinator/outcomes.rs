@@ -25,6 +25,7 @@ impl PrimaryState {
     pub(super) async fn handle_screen_uploads(self: Arc<Self>, request: ScreenUploads) -> Result<Vec<Screening>> {
         Ok(self.coordinator.replica.read(|state| {
             let (mut limiter, chain) = (state.device_limiter.lock(), state.ledger.get_chain());
+            request.unchecked_uploads.iter().for_each(|upload| limiter.cancel_check(upload));
             request.uploads.iter().map(|upload| limiter.screen_upload(chain, upload)).collect()
         }))
     }

@@ -52,17 +52,19 @@ pub(super) fn fail_batch(jobs: Vec<Job>, permit: BatchPermit, failure: &Failure)
 
 pub(super) fn create_queue(window: &Arc<Window>) -> (Queue, Batches) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    (Queue { sender }, Batches { receiver, window: window.clone(), start_time: Instant::now() })
+    (Queue { sender, window: window.clone() }, Batches { receiver, window: window.clone(), start_time: Instant::now() })
 }
 
 /// Each of its requests holds a reservation of memory, which bounds it.
 pub(super) struct Queue {
     sender: mpsc::UnboundedSender<Job>,
+    window: Arc<Window>,
 }
 
 impl Queue {
     /// Queues a request and returns the body of its response.
     pub(super) async fn process_request(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
+        self.window.record_arrival();
         let (response, receiver) = oneshot::channel();
         let _ = self.sender.send(Job { request, token, arrival_time: Instant::now(), response });
         receiver.await.unwrap_or_else(|_| Err(Failure::new(ErrorCode::NoVerdict, "the request was not answered")))
@@ -152,18 +154,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_partial_batch_lingers() {
-        let (_queue, mut batches, _responses) = queue_requests(5).await;
+        let (_queue, mut batches, _responses) = queue_requests(3).await;
         let start_time = Instant::now();
-        for expected in [(3, Duration::ZERO), (2, LINGER)] {
-            let (jobs, _) = batches.gather_batch(3, || LINGER).await.unwrap();
+        for expected in [(2, Duration::ZERO), (1, LINGER)] {
+            let (jobs, _) = batches.gather_batch(2, || LINGER).await.unwrap();
             assert_eq!((jobs.len(), start_time.elapsed()), expected);
         }
     }
 
-    /// Three batches of 10 fit the window, and each takes 3 s.
+    /// Two batches of 2 fit a new window, and each takes 3 s.
     #[tokio::test(start_paused = true)]
     async fn a_moving_queue_refuses_only_the_requests_beyond_its_time_limit() {
-        let (_queue, mut batches, responses) = queue_requests(300).await;
+        let (_queue, mut batches, responses) = queue_requests(40).await;
         tokio::spawn(async move {
             while let Ok((jobs, permit)) = batches.gather_batch(10, || LINGER).await {
                 tokio::spawn(async move {
@@ -174,7 +176,7 @@ mod tests {
             }
         });
         for (index, response) in responses.into_iter().enumerate() {
-            let expected = if index < 210 { Ok(Vec::new()) } else { Err(create_overload_failure()) };
+            let expected = if index < 28 { Ok(Vec::new()) } else { Err(create_overload_failure()) };
             assert_eq!(response.await.unwrap(), expected, "request {index}");
         }
     }

@@ -15,7 +15,8 @@ use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, LAST_LISTING_PATH,
-    LISTS_PATH, OUTCOME_PATH, PAGES_PATH, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
+    LISTS_PATH, OUTCOME_PATH, PAGES_PATH, REFUSAL_TICKET_HEADER, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH,
+    VERSIONS_PATH,
 };
 use duet_protocol::{
     ListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode,
@@ -25,7 +26,7 @@ use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::admission::{AdmissionControl, RequestPermit, parse_header};
+use super::admission::{AdmissionControl, RequestPermit, create_memory_failure, parse_header};
 use super::batching::create_overload_failure;
 use super::endpoints::{EndpointMonitor, MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
@@ -56,6 +57,8 @@ const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
 const MAX_PRIORITY_EXTENSION: Duration = Duration::from_secs(2);
 /// An upload that takes longer to arrive waits for its own link, and is not part of the backlog meanwhile.
 const FAST_BODY_TIME: Duration = Duration::from_secs(1);
+/// A body is refused while it arrives once an outage has lasted this long. It outlasts an election and a brief cordon.
+const MAX_BODY_OUTAGE: Duration = Duration::from_secs(10);
 /// The least time between two submissions of a held upload.
 const RESUBMISSION_DELAY: Duration = Duration::from_millis(500);
 const OUT_OF_SERVICE: &str = "this worker is out of service";
@@ -129,19 +132,31 @@ impl PhoneApi {
     /// Verifies the token, and admits a body of `max_bytes`. Until then a request holds nothing but its connection.
     fn admit_request(&self, head: &Parts, max_bytes: usize) -> Result<(Token, RequestPermit<'_>), Failure> {
         let token = self.keyring.verify_token(get_bearer_token(&head.headers)?)?;
-        let permit = self.admission.admit_request(token.claims.get_subject(), head.extensions.get(), max_bytes)?;
+        let permit = self.admission.admit_request(token.claims.get_subject(), head.extensions.get(), max_bytes, 0.0)?;
         Ok((token, permit))
     }
 
-    /// Fails if this worker cannot take the request of `permit`, whose body is not read yet.
-    async fn check_capacity(&self, kind: RequestKind, permit: &RequestPermit<'_>) -> Result<(), Failure> {
-        let extension = MAX_PRIORITY_EXTENSION.mul_f64(permit.priority);
-        let availability = self.check_availability(kind, CAPACITY_TIMEOUT + extension).await;
-        let result = availability.and_then(|()| self.check_backlog(kind, extension));
-        if result.as_ref().is_err_and(|failure| failure.code == ErrorCode::Overloaded) {
-            permit.record_refusal();
+    /// Fails if this worker cannot take a request of `kind` and `priority`, whose body is not read yet.
+    async fn check_capacity(&self, kind: RequestKind, priority: f64) -> Result<(), Failure> {
+        let extension = MAX_PRIORITY_EXTENSION.mul_f64(priority);
+        self.check_availability(kind, CAPACITY_TIMEOUT + extension).await?;
+        self.check_backlog(kind, extension)
+    }
+
+    /// Resolves once every request of `kind` has been refused for [`MAX_BODY_OUTAGE`], other than for overload.
+    async fn wait_for_lasting_outage(&self, kind: RequestKind) -> Failure {
+        let mut available_time = Instant::now();
+        loop {
+            match self.check_availability(kind, Duration::ZERO).await {
+                Err(failure) if failure.code != ErrorCode::Overloaded => {
+                    if available_time.elapsed() >= MAX_BODY_OUTAGE {
+                        return failure;
+                    }
+                }
+                _ => available_time = Instant::now(),
+            }
+            sleep(FAST_BODY_TIME).await;
         }
-        result
     }
 
     /// Fails if this worker would refuse any request of `kind`, after waiting up to `timeout` for a publication.
@@ -161,11 +176,11 @@ impl PhoneApi {
     /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
     /// No session starts while uploads are refused, so an upload needs no `extension`.
     fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
-        let upload_delay = self.pacer.estimate_upload_delay();
+        let AdmissionControl { fetch_window, upload_window, .. } = &*self.admission;
         let has_capacity = match kind {
-            RequestKind::Fetch => upload_delay + self.fetcher.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
+            RequestKind::Fetch => fetch_window.estimate_fetch_delay(upload_window) <= MAX_FETCH_BACKLOG + extension,
             RequestKind::PageFetch => self.index.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
-            RequestKind::Upload => upload_delay <= MAX_UPLOAD_BACKLOG,
+            RequestKind::Upload => upload_window.estimate_delay() <= MAX_UPLOAD_BACKLOG,
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
@@ -189,9 +204,15 @@ impl PhoneApi {
         }
     }
 
+    /// Returns whether the queues or the rounds are full. A device that exceeds its own limits gets the same code.
+    fn is_overload_failure(&self, failure: &Failure) -> bool {
+        failure.code == ErrorCode::Overloaded
+            && (*failure == create_overload_failure() || self.view.find_refusal().is_some())
+    }
+
     fn is_capacity_failure(&self, request: &Request, failure: &Failure) -> bool {
         match (failure.code, request.get_header()) {
-            (ErrorCode::Overloaded, _) => *failure == create_overload_failure() || self.view.find_refusal().is_some(),
+            (ErrorCode::Overloaded, _) => self.is_overload_failure(failure),
             // The version is published, so a busy worker is still loading it.
             (ErrorCode::UnknownVersion, RequestHeader { kind: RequestKind::Fetch, version, .. }) => {
                 self.tables.get_announced_version().is_some_and(|latest| latest.record.version >= *version)
@@ -228,33 +249,41 @@ async fn post_request(
     // The ledger decides later, so it cannot find the device busy in an earlier round than this.
     let open_round = api.view.get_status().ok().map(|status| status.open_round);
     let (trees, mut known_device) = (&api.admission.trees, None);
+    let ticket = head.headers.get(REFUSAL_TICKET_HEADER).and_then(|value| value.to_str().ok());
     let result = async {
         let deployment = &api.identity.deployment;
-        let (token, permit) = api.admit_request(&head, Request::get_length(deployment.get_key_catalog(kind), kind))?;
+        let token = api.keyring.verify_token(get_bearer_token(&head.headers)?)?;
         let device = *known_device.insert(token.claims.get_subject());
+        let issuer = ticket.and_then(|_| api.keyring.create_ticket_issuer(device));
+        let priority = issuer.map_or(0.0, |issuer| issuer.compute_priority(ticket));
+        let max_bytes = Request::get_length(deployment.get_key_catalog(kind), kind);
+        let permit = api.admission.admit_request(device, head.extensions.get(), max_bytes, priority)?;
         // A worker that is cut off does not see that round end.
         if api.view.get_synchronized_status().is_ok() {
             check_busy_round(&head.headers, open_round)?;
         }
-        let count_upload = || (kind == RequestKind::Upload).then(|| api.pacer.add_waiting_upload());
+        let count_upload = || (kind == RequestKind::Upload).then(|| api.admission.upload_window.add_request());
         let waiting_upload = count_upload();
         let outcome_monitor = &api.admission.outcome_monitor;
-        let capacity = api.check_capacity(kind, &permit).await;
+        let capacity = api.check_capacity(kind, priority).await;
         capacity.inspect_err(|failure| outcome_monitor.record_refusal(kind, device, failure))?;
         let sent_bytes = body.size_hint().lower();
         let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
         let mut read = pin!(permit.read_body(deployment, body, sent_bytes));
         let early_result = timeout(FAST_BODY_TIME, &mut read).await;
         drop(waiting_upload);
-        let bytes = if let Ok(result) = early_result { result? } else { read.await? };
+        let bytes = match early_result {
+            Ok(result) => result?,
+            Err(_) => tokio::select! {
+                result = read => result?,
+                failure = api.wait_for_lasting_outage(kind) => return Err(failure),
+            },
+        };
         let _waiting_upload = count_upload();
         let start_time = Instant::now();
         let request = Request::decode(deployment, kind, bytes)?;
         let response = api.hold_request(kind, request.clone(), token);
         let result = outcome_monitor.observe_response(kind, device, response).await;
-        if result.as_ref().is_err_and(|failure| api.is_capacity_failure(&request, failure)) {
-            permit.record_refusal();
-        }
         if result.as_ref().map_or_else(|failure| awaits_capacity(kind, failure), |_| kind == RequestKind::Fetch) {
             trees.insert_request(deployment.get_catalog(), device, &request);
         }
@@ -269,11 +298,16 @@ async fn post_request(
     }
     result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
         retry_window: match (kind, failure.code) {
-            (RequestKind::Fetch | RequestKind::PageFetch, ErrorCode::Overloaded) => Some(api.pacer.refuse_fetch()),
+            (RequestKind::Fetch | RequestKind::PageFetch, ErrorCode::Overloaded) => {
+                Some(api.pacer.refuse_fetch(api.admission.fetch_window.get_interval()))
+            }
             (_, ErrorCode::DeviceLimit) => Some(DEVICE_LIMIT_WINDOW),
             _ => None,
         },
         has_upload: awaits_capacity(kind, &failure) && known_device.is_some_and(|device| trees.has_upload(device)),
+        refusal_ticket: known_device
+            .filter(|_| api.is_overload_failure(&failure) || failure == create_memory_failure())
+            .and_then(|device| Some(api.keyring.create_ticket_issuer(device)?.issue_ticket(ticket))),
         open_round: open_round.filter(|_| failure.code == ErrorCode::DeviceBusy),
         failure,
     })

@@ -18,6 +18,7 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::Identity;
+use super::admission::TicketIssuer;
 use super::compute::{Compute, Priority};
 use super::key_lookups::KeyLookups;
 use super::view::View;
@@ -109,6 +110,12 @@ impl Keyring {
             claims.check_peer_subject(select_token(&bearer_token, Party::Helper))?;
         }
         Ok(Token { claims, text: bearer_token })
+    }
+
+    /// Returns `None` while this worker lacks its secrets or the time.
+    pub(super) fn create_ticket_issuer(&self, device: DeviceId) -> Option<TicketIssuer> {
+        let key = self.get_secrets().ok()?.derive_ticket_key();
+        Some(TicketIssuer { key, device, unix_time: self.clock.find_agreed_time()? })
     }
 
     /// Helper: decodes the requests that the leader has relayed, and verifies their tokens.

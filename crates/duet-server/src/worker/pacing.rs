@@ -9,14 +9,12 @@ use duet_transport::Side;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::admission::AdmissionControl;
 use super::view::View;
 use super::{Identity, Shared};
 
 pub(crate) struct PhonePacer {
     identity: Arc<Identity>,
     view: Arc<View>,
-    admission: Arc<AdmissionControl>,
     start_time: Instant,
     pacer: Mutex<Pacer>,
 }
@@ -24,21 +22,7 @@ pub(crate) struct PhonePacer {
 impl PhonePacer {
     pub(super) fn new(shared: &Shared) -> Self {
         let (identity, view) = (shared.identity.clone(), shared.view.clone());
-        Self {
-            identity,
-            view,
-            admission: shared.admission.clone(),
-            start_time: Instant::now(),
-            pacer: Mutex::default(),
-        }
-    }
-
-    pub(super) fn add_waiting_upload(&self) -> impl Drop {
-        self.admission.upload_window.add_request()
-    }
-
-    pub(super) fn estimate_upload_delay(&self) -> Duration {
-        self.admission.upload_window.estimate_delay()
+        Self { identity, view, start_time: Instant::now(), pacer: Mutex::default() }
     }
 
     pub(super) fn record_upload(&self) {
@@ -51,8 +35,7 @@ impl PhonePacer {
         self.pacer.lock().advise_phone(self.start_time.elapsed(), target_interval)
     }
 
-    pub(super) fn refuse_fetch(&self) -> Window {
-        let fetch_interval = self.admission.fetch_window.get_interval();
+    pub(super) fn refuse_fetch(&self, fetch_interval: Duration) -> Window {
         self.pacer.lock().refuse_fetch(self.start_time.elapsed(), fetch_interval)
     }
 

@@ -15,17 +15,19 @@ pub(super) struct ProblemResponse {
     pub(super) retry_window: Option<Window>,
     pub(super) open_round: Option<Round>,
     pub(super) has_upload: bool,
+    pub(super) refusal_ticket: Option<String>,
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        ProblemResponse { failure: self, retry_window: None, open_round: None, has_upload: false }.into_response()
+        ProblemResponse { failure: self, retry_window: None, open_round: None, has_upload: false, refusal_ticket: None }
+            .into_response()
     }
 }
 
 impl IntoResponse for ProblemResponse {
     fn into_response(self) -> Response {
-        let Self { failure: Failure { code, detail }, retry_window, open_round, has_upload } = self;
+        let Self { failure: Failure { code, detail }, retry_window, open_round, has_upload, refusal_ticket } = self;
         let name = get_code_name(code);
         let status = StatusCode::from_u16(code.get_status()).expect("every code has a valid status");
         let mut headers = HeaderMap::new();
@@ -46,6 +48,7 @@ impl IntoResponse for ProblemResponse {
             retry_window,
             open_round,
             has_upload,
+            refusal_ticket,
         };
         (status, headers, Json(problem)).into_response()
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, mpsc};
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, header};
 use bytes::Bytes;
+use duet_protocol::http::REFUSAL_TICKET_HEADER;
 use duet_transport::{Client, EncodedCall, RpcError};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -25,6 +26,7 @@ pub enum Message {
         address: String,
         path: String,
         token: String,
+        refusal_ticket: Option<String>,
         body: Option<Bytes>,
     },
 }
@@ -62,13 +64,16 @@ pub fn start_handler(node: &Node, source: NodeId, message: Message) -> JoinHandl
             let router = server.rpc_router.clone();
             runtime.spawn(async move { router.dispatch_encoded(source.get_role(), call).await })
         }
-        (Message::Http { path, token, body, .. }, ServerKind::Worker(https_router)) => {
+        (Message::Http { path, token, refusal_ticket, body, .. }, ServerKind::Worker(https_router)) => {
             let request = match body {
                 Some(body) => Request::post(path).header(header::CONTENT_LENGTH, body.len()).body(Body::from(body)),
                 None => Request::get(path).body(Body::empty()),
             };
             let (mut request, mut router) = (request.unwrap(), https_router.clone());
             request.headers_mut().insert(header::AUTHORIZATION, format!("Bearer {token}").parse().unwrap());
+            if let Some(ticket) = refusal_ticket {
+                request.headers_mut().insert(REFUSAL_TICKET_HEADER, ticket.parse().unwrap());
+            }
             runtime.spawn(async move {
                 let (head, body) = router.call(request).await.unwrap().into_parts();
                 let body = to_bytes(body, usize::MAX).await.unwrap();

@@ -23,7 +23,6 @@ mod endpoint;
 mod faults;
 mod faulty_workers;
 mod hung_disks;
-mod known_issues;
 mod mtu;
 mod network;
 mod node;

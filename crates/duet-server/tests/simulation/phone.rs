@@ -261,7 +261,7 @@ impl Phone {
         body: Option<Bytes>,
     ) -> Result<Bytes, Option<ErrorCode>> {
         self.endpoint
-            .send(Message::Http { address: address.clone(), path: path.to_owned(), token, body })
+            .send(Message::Http { address: address.clone(), path: path.to_owned(), token, refusal_ticket: None, body })
             .await
             .map_err(|error| {
                 let RpcError::Failed(problem) = error else { return None };

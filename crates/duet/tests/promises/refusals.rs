@@ -8,8 +8,11 @@ use anyhow::ensure;
 use duet_client::{Attempt, Connection, ErrorCode, Interceptor, MemoryStorage, Phone};
 use duet_ledger::Change;
 use duet_local::NodeRole;
+use duet_protocol::http::UPLOAD_PATH;
 use duet_protocol::{Party, Request, RequestKind, Round, Version};
+use tokio::time::{sleep, timeout};
 
+use crate::raw_http::RawRequest;
 use crate::support::{TestCluster, wait_until_ok};
 
 const REFUSAL_COUNT: u64 = 5;
@@ -161,34 +164,21 @@ async fn recommendations_defer_no_session() {
     .await;
 }
 
-mod known_issues {
-    use std::time::Duration;
-
-    use duet_protocol::Party;
-    use duet_protocol::http::UPLOAD_PATH;
-    use tokio::time::{sleep, timeout};
-
-    use crate::raw_http::RawRequest;
-    use crate::support::TestCluster;
-
-    /// The helper stops a second after the start of a body that arrives at 16 kbit/s.
-    #[tokio::test(flavor = "multi_thread")]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the worker still reads the body")]
-    async fn a_slow_body_is_refused_once_its_worker_cannot_ack_it() {
-        let cluster = TestCluster::start(2, |_| {}).await;
-        let upload = cluster.create_upload(&cluster.create_device(), 0).await;
-        let bytes = upload.request.as_bytes();
-        let mut request = RawRequest::start_post(&cluster, UPLOAD_PATH, &upload.token, bytes.len()).await;
-        for (second, chunk) in bytes.chunks(2000).take(16).enumerate() {
-            if second == 1 {
-                let helpers = cluster.nodes.list_nodes().iter().filter(|node| node.id.party == Party::Helper);
-                helpers.for_each(|node| cluster.nodes.kill(node.id).unwrap());
-            }
-            request.write(chunk).await;
-            sleep(Duration::from_secs(1)).await;
+/// The helper stops a second after the start of a body that arrives at 16 kbit/s.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_body_is_refused_once_its_worker_cannot_ack_it() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    let upload = cluster.create_upload(&cluster.create_device(), 0).await;
+    let bytes = upload.request.as_bytes();
+    let mut request = RawRequest::start_post(&cluster, UPLOAD_PATH, &upload.token, bytes.len()).await;
+    for (second, chunk) in bytes.chunks(2000).take(16).enumerate() {
+        if second == 1 {
+            let helpers = cluster.nodes.list_nodes().iter().filter(|node| node.id.party == Party::Helper);
+            helpers.for_each(|node| cluster.nodes.kill(node.id).unwrap());
         }
-        let response = timeout(Duration::from_secs(1), request.read_problem()).await;
-        assert!(response.is_ok(), "the worker still reads the body");
+        request.write(chunk).await;
+        sleep(Duration::from_secs(1)).await;
     }
+    let response = timeout(Duration::from_secs(1), request.read_problem()).await;
+    assert!(response.is_ok(), "the worker still reads the body");
 }

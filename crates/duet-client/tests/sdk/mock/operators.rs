@@ -58,6 +58,8 @@ pub struct Operators {
     pub faults: VecDeque<Fault>,
     /// The service discoveries that a worker counts as the start of a session.
     pub session_start_count: usize,
+    /// The fetches and uploads that have carried a refusal ticket.
+    pub ticket_count: usize,
     pub version_request_count: usize,
     /// Every fetch and upload that arrived whole.
     pub requests: Vec<Request>,
@@ -130,6 +132,7 @@ impl Operators {
             index_version: Version(0),
             faults,
             session_start_count: 0,
+            ticket_count: 0,
             version_request_count: 0,
             requests,
             lists,

@@ -97,6 +97,8 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
     if headers[header::AUTHORIZATION] != format!("Bearer {TOKEN}") {
         return create_problem(ErrorCode::Unauthorized);
     }
+    operators.lock().ticket_count +=
+        usize::from(headers.get(duet_protocol::http::REFUSAL_TICKET_HEADER).is_some_and(|value| value == "ticket"));
     let fault = operators.lock().faults.pop_front();
     match fault {
         Some(Fault::EarlyError(code)) => return create_problem(code),
@@ -184,6 +186,7 @@ fn create_problem_with_window(code: ErrorCode, retry_window: Option<Window>) -> 
         retry_window,
         open_round: None,
         has_upload: false,
+        refusal_ticket: (code == ErrorCode::Overloaded).then(|| "ticket".into()),
     };
     let retry_after = code.get_retry_after_seconds().map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
     (StatusCode::from_u16(status).unwrap(), retry_after, Json(problem)).into_response()

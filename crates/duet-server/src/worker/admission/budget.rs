@@ -55,7 +55,7 @@ impl Budget {
         let held_bytes = state.held_bytes.get(&source).unwrap_or(&0) + size_bytes;
         let free_bytes = state.free_bytes.saturating_sub(size_bytes);
         if held_bytes > MAX_HELD_TO_FREE_RATIO * free_bytes.saturating_sub(withheld_bytes) {
-            return Err(Failure::new(ErrorCode::Overloaded, "the worker has no more memory for this address"));
+            return Err(create_memory_failure());
         }
         state.free_bytes = free_bytes;
         state.held_bytes.insert(source, held_bytes);
@@ -71,6 +71,10 @@ impl Drop for Reservation {
             state.held_bytes.insert(self.source, held_bytes - self.size_bytes);
         }
     }
+}
+
+pub(crate) fn create_memory_failure() -> Failure {
+    Failure::new(ErrorCode::Overloaded, "the worker has no more memory for this address")
 }
 
 #[cfg(test)]

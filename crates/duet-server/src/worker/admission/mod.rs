@@ -19,13 +19,13 @@ use duet_protocol::{Deployment, DeviceId};
 use duet_transport::{ConnectionHandle, ProtectionGuard};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
 
 use self::body::BufferPool;
+pub(super) use self::budget::create_memory_failure;
 use self::budget::{Budget, Reservation};
 use self::leases::{LeaseRecords, LeaseStore};
 use self::outcomes::OutcomeMonitor;
-use self::refusals::{RefusalLog, compute_priority};
+pub(super) use self::refusals::TicketIssuer;
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
 pub(super) use self::window::{BatchPermit, Window};
@@ -45,7 +45,6 @@ const MAX_PUBLIC_READS: usize = 8;
 pub(super) struct AdmissionControl {
     /// The number of requests in progress for each device that has any.
     request_counts: Mutex<BTreeMap<DeviceId, usize>>,
-    refusals: Mutex<RefusalLog>,
     pub(super) outcome_monitor: OutcomeMonitor,
     body_budget: Arc<Budget>,
     /// A request that `body_budget` refuses may use the fraction of this that equals its priority.
@@ -68,10 +67,6 @@ pub(super) struct RequestPermit<'a> {
     admission: &'a AdmissionControl,
     device: DeviceId,
     max_bytes: usize,
-    /// When the first of the device's consecutively refused requests arrived, or else this one.
-    waiting_since: Instant,
-    /// From 0 for a device that has not been refused, toward 1 for the longest wait.
-    pub(super) priority: f64,
     _memory: Reservation,
     _protection: Option<ProtectionGuard>,
 }
@@ -87,7 +82,6 @@ impl AdmissionControl {
         let retry_bytes = limits.body_bytes / RETRY_BUDGET_DIVISOR;
         Self {
             request_counts: Mutex::default(),
-            refusals: Mutex::new(RefusalLog::new()),
             outcome_monitor: OutcomeMonitor::new(),
             body_budget: Budget::new(limits.body_bytes - retry_bytes),
             retry_budget: Budget::new(retry_bytes),
@@ -106,13 +100,13 @@ impl AdmissionControl {
 
     /// Reserves all that a body of `max_bytes` needs, so that no request fails for lack of memory once it is being sent.
     /// A worker that is embedded without sockets has no `connection`.
-    ///
-    /// The permit takes over the priority of `device`, so one wait benefits only one request.
+    /// `priority` is from 0 for a device that has not been refused, toward 1 for the longest wait.
     pub(super) fn admit_request(
         &self,
         device: DeviceId,
         connection: Option<&ConnectionHandle>,
         max_bytes: usize,
+        priority: f64,
     ) -> Result<RequestPermit<'_>, Failure> {
         let mut request_counts = self.request_counts.lock();
         if request_counts.get(&device) >= Some(&MAX_REQUESTS_PER_DEVICE) {
@@ -120,15 +114,12 @@ impl AdmissionControl {
                 format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
             return Err(Failure::new(ErrorCode::Overloaded, detail));
         }
-        let (mut refusals, source) = (self.refusals.lock(), connection.map(ConnectionHandle::get_source));
-        let waiting_since = refusals.remove_device(device).unwrap_or_else(Instant::now);
-        let priority = compute_priority(waiting_since.elapsed());
+        let source = connection.map(ConnectionHandle::get_source);
         let _memory = (self.body_budget.reserve_bytes(source, max_bytes))
-            .or_else(|_| self.retry_budget.reserve_bytes_within(priority, source, max_bytes))
-            .inspect_err(|_| refusals.insert_device(device, waiting_since))?;
+            .or_else(|_| self.retry_budget.reserve_bytes_within(priority, source, max_bytes))?;
         *request_counts.entry(device).or_default() += 1;
         let _protection = connection.map(ConnectionHandle::protect);
-        Ok(RequestPermit { admission: self, device, max_bytes, waiting_since, priority, _memory, _protection })
+        Ok(RequestPermit { admission: self, device, max_bytes, _memory, _protection })
     }
 
     /// Returns `bytes`, which count against the budget for responses until the connection has sent or dropped them.
@@ -154,11 +145,6 @@ impl AdmissionControl {
 }
 
 impl RequestPermit<'_> {
-    /// Records that the request was refused for lack of capacity, so that the device's wait continues to count.
-    pub(super) fn record_refusal(&self) {
-        self.admission.refusals.lock().insert_device(self.device, self.waiting_since);
-    }
-
     /// Returns the request's body. A client that expects `100 Continue` sends it only now.
     ///
     /// `sent_bytes` is the length that the client has declared, or 0.
@@ -199,7 +185,7 @@ mod tests {
     #[test]
     fn a_device_has_a_few_requests_at_once_and_a_refusal_uses_up_none() {
         let admission = AdmissionControl::default();
-        let admit = |byte, max_bytes| admission.admit_request(DeviceId([byte; 16]), None, max_bytes);
+        let admit = |byte, max_bytes| admission.admit_request(DeviceId([byte; 16]), None, max_bytes, 0.0);
         assert!(admit(0, Limits::MAX.body_bytes).is_err());
         let mut permits = Vec::from_iter((0..MAX_REQUESTS_PER_DEVICE).map(|_| admit(0, 1).unwrap()));
         assert_eq!(admit(0, 1).err().unwrap().code, ErrorCode::Overloaded);
@@ -210,62 +196,14 @@ mod tests {
         assert!(admission.request_counts.lock().is_empty());
     }
 
-    /// One request ends in each second, and a new device asks just before the one that was refused first.
-    #[tokio::test(start_paused = true)]
-    async fn a_refused_device_is_admitted_before_later_ones() {
+    #[test]
+    fn a_refused_device_gets_memory_that_later_ones_do_not() {
         let admission = AdmissionControl::default();
-        let admit = |byte| admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 16).ok();
-        let mut permits = Vec::from_iter((1..100).map_while(admit));
-        assert!(admit(0).is_none());
-        for byte in 100..220 {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            permits.pop().expect("a request is in progress");
-            permits.extend(admit(byte));
-            if admit(0).is_some() {
-                return;
-            }
-        }
-        panic!("later devices were admitted for 120 s, and the first was not");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_wait_benefits_one_request_unless_that_is_refused_too() {
-        let admission = AdmissionControl::default();
-        let admit = || admission.admit_request(DeviceId([0; 16]), None, 1).unwrap();
-        for expected in [0.0, 0.5] {
-            let permit = admit();
-            assert_eq!([permit.priority, admit().priority], [expected, 0.0]);
-            permit.record_refusal();
-            tokio::time::advance(Duration::from_secs(30)).await;
-        }
-        assert!(admit().priority > 0.5);
-        assert_eq!(admit().priority, 0.0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_device_gains_no_priority_by_exceeding_its_own_limit() {
-        let admission = AdmissionControl::default();
-        let admit = || admission.admit_request(DeviceId([0; 16]), None, 1).ok();
-        assert_eq!(Vec::from_iter(std::iter::from_fn(admit)).len(), MAX_REQUESTS_PER_DEVICE);
-        tokio::time::advance(Duration::from_secs(30)).await;
-        assert_eq!(admit().unwrap().priority, 0.0);
-    }
-
-    mod known_issues {
-        use super::*;
-
-        /// Behind a load balancer, each attempt can reach another worker.
-        #[tokio::test(start_paused = true)]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "no priority at another worker")]
-        async fn a_refused_device_has_priority_at_every_worker() {
-            let workers = [(); 2].map(|()| AdmissionControl::default());
-            let admit = |index: usize| workers[index].admit_request(DeviceId([0; 16]), None, 1).unwrap();
-            admit(0).record_refusal();
-            tokio::time::advance(Duration::from_secs(60)).await;
-            assert!(admit(0).priority > 0.0);
-            assert!(admit(1).priority > 0.0, "a device that has waited for 60 s has no priority at another worker");
-        }
+        let admit = |byte, priority| {
+            admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 64, priority).ok()
+        };
+        let _permits = Vec::from_iter((1..100).map_while(|byte| admit(byte, 0.0)));
+        assert!(admit(0, 0.0).is_none() && admit(0, 0.5).is_some());
     }
 
     #[test]

@@ -1,86 +1,88 @@
-//! Remembers since when each device has been refused, so that the longest wait gets the highest priority.
+//! Authenticates since when a device has been refused, so that the longest wait gets the highest priority at every worker.
+//!
+//! The phone carries that time in a ticket, so a worker stores nothing. A ticket is valid only for its subject.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use duet_protocol::DeviceId;
-use tokio::time::Instant;
+use duet_protocol::{DeviceId, Domain, Secret};
 
-/// Two full generations take about 4 MiB.
-const GENERATION_DEVICE_COUNT: usize = 1 << 15;
 /// Outlasts the 16 minutes within which the SDK repeats a failed session.
-const GENERATION_DURATION: Duration = Duration::from_mins(20);
+const TICKET_LIFETIME: Duration = Duration::from_mins(20);
 /// A quarter of the time for which the SDK repeats a request.
 const HALF_PRIORITY_WAIT: Duration = Duration::from_secs(30);
 
-/// The time of the first refusal of each recently refused device.
-pub(super) struct RefusalLog {
-    /// The current generation, which receives every refusal, and the one before it.
-    generations: [BTreeMap<DeviceId, Instant>; 2],
-    rotation_time: Instant,
+/// Issues and verifies the refusal tickets of one device at one time.
+pub(crate) struct TicketIssuer {
+    /// The same at all of the operator's workers.
+    pub(crate) key: Secret,
+    pub(crate) device: DeviceId,
+    pub(crate) unix_time: Duration,
 }
 
-impl RefusalLog {
-    pub(super) fn new() -> Self {
-        Self { generations: Default::default(), rotation_time: Instant::now() }
+impl TicketIssuer {
+    /// Returns a number that rises from 0 toward 1 with the age of `ticket`. It is 0 without a valid one.
+    pub(crate) fn compute_priority(&self, ticket: Option<&str>) -> f64 {
+        let wait = self.unix_time.saturating_sub(Duration::from_secs(self.find_refusal_time(ticket)));
+        if wait < Duration::from_secs(1) { 0.0 } else { wait.div_duration_f64(wait + HALF_PRIORITY_WAIT) }
     }
 
-    /// Keeps the earlier time if `device` already has one.
-    pub(super) fn insert_device(&mut self, device: DeviceId, waiting_since: Instant) {
-        let waiting_since = self.remove_device(device).map_or(waiting_since, |time| time.min(waiting_since));
-        if self.generations[0].len() >= GENERATION_DEVICE_COUNT {
-            self.rotate_generations(Instant::now());
-        }
-        self.generations[0].insert(device, waiting_since);
+    /// Returns the ticket for a refusal of a request that has carried `ticket`.
+    pub(crate) fn issue_ticket(&self, ticket: Option<&str>) -> String {
+        let unix_seconds = self.find_refusal_time(ticket);
+        format!("{unix_seconds}-{:032x}", self.compute_tag(unix_seconds))
     }
 
-    pub(super) fn remove_device(&mut self, device: DeviceId) -> Option<Instant> {
-        while self.rotation_time.elapsed() >= GENERATION_DURATION {
-            self.rotate_generations(self.rotation_time + GENERATION_DURATION);
-        }
-        self.generations.iter_mut().find_map(|generation| generation.remove(&device))
+    /// Returns the Unix time in seconds that `ticket` names if it is valid, and otherwise the current one.
+    fn find_refusal_time(&self, ticket: Option<&str>) -> u64 {
+        let verify_ticket = |ticket: &str| {
+            let (time, tag) = ticket.split_once('-')?;
+            let (unix_seconds, tag) = (time.parse().ok()?, u128::from_str_radix(tag, 16).ok()?);
+            let is_current = self.unix_time.saturating_sub(Duration::from_secs(unix_seconds)) < TICKET_LIFETIME;
+            (is_current && tag == self.compute_tag(unix_seconds)).then_some(unix_seconds)
+        };
+        ticket.and_then(verify_ticket).unwrap_or(self.unix_time.as_secs())
     }
 
-    fn rotate_generations(&mut self, rotation_time: Instant) {
-        self.generations[1] = std::mem::take(&mut self.generations[0]);
-        self.rotation_time = rotation_time;
+    fn compute_tag(&self, unix_seconds: u64) -> u128 {
+        let hash = self.key.derive(Domain::OperatorKey, &(self.device, unix_seconds));
+        u128::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
     }
-}
-
-/// Returns a number that rises from 0 toward 1 with `wait`.
-pub(super) fn compute_priority(wait: Duration) -> f64 {
-    wait.div_duration_f64(wait + HALF_PRIORITY_WAIT)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn create_device(number: usize) -> DeviceId {
-        DeviceId((number as u128).to_le_bytes())
+    fn create_issuer(key_byte: u8, device_byte: u8, unix_seconds: u64) -> TicketIssuer {
+        let (key, device) = (Secret([key_byte; 32]), DeviceId([device_byte; 16]));
+        TicketIssuer { key, device, unix_time: Duration::from_secs(unix_seconds) }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn the_log_is_bounded_and_keeps_the_first_time_of_a_device_that_retries() {
-        let (mut log, start_time) = (RefusalLog::new(), Instant::now());
-        for number in 0..5 * GENERATION_DEVICE_COUNT {
-            log.insert_device(create_device(number), Instant::now());
-            if number.is_multiple_of(GENERATION_DEVICE_COUNT / 2) {
-                tokio::time::advance(Duration::from_secs(1)).await;
-                log.insert_device(create_device(0), Instant::now());
+    #[test]
+    fn a_ticket_keeps_its_first_time_until_it_expires() {
+        let first = create_issuer(0, 0, 1000).issue_ticket(None);
+        let second = create_issuer(0, 0, 1010).issue_ticket(Some(&first));
+        let compute_priority = |seconds| create_issuer(0, 0, seconds).compute_priority(Some(&second));
+        assert_eq!([990, 1000, 1030, 1090, 2200].map(compute_priority), [0.0, 0.0, 0.5, 0.75, 0.0]);
+    }
+
+    #[test]
+    fn a_ticket_is_valid_only_for_its_device_its_operator_and_its_time() {
+        let ticket = create_issuer(0, 0, 1000).issue_ticket(None);
+        assert_eq!(create_issuer(0, 1, 1030).compute_priority(Some(&ticket)), 0.0);
+        assert_eq!(create_issuer(1, 0, 1030).compute_priority(Some(&ticket)), 0.0);
+        assert_eq!(create_issuer(0, 0, 1030).compute_priority(Some(&ticket.replacen("1000", "900", 1))), 0.0);
+    }
+
+    #[test]
+    fn a_ticket_with_any_character_changed_or_cut_off_has_no_priority() {
+        let ticket = create_issuer(0, 0, 1000).issue_ticket(None);
+        for (index, character) in ticket.char_indices() {
+            let changed =
+                format!("{}{}{}", &ticket[..index], if character == '9' { '8' } else { '9' }, &ticket[index + 1..]);
+            for ticket in [&changed, &ticket[..index]] {
+                assert_eq!(create_issuer(0, 0, 1030).compute_priority(Some(ticket)), 0.0, "{ticket}");
             }
-            assert!(log.generations.iter().all(|generation| generation.len() <= GENERATION_DEVICE_COUNT));
-        }
-        assert_eq!([0, 0, 1].map(|number| log.remove_device(create_device(number))), [Some(start_time), None, None]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_device_that_does_not_return_expires() {
-        let (mut log, start_time) = (RefusalLog::new(), Instant::now());
-        (0..2).for_each(|number| log.insert_device(create_device(number), start_time));
-        for (number, expected) in [(0, Some(start_time)), (1, None)] {
-            tokio::time::advance(GENERATION_DURATION).await;
-            assert_eq!(log.remove_device(create_device(number)), expected);
         }
     }
 }

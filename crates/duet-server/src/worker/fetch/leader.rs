@@ -10,7 +10,7 @@ use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{FetchResponse, Payload, Request, RequestKind, Version, encode};
 use duet_transport::Side;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::Fetcher;
 use super::tables::VERSION_TIMEOUT;
@@ -39,10 +39,6 @@ impl Fetcher {
             return Err(refusal);
         }
         self.network.check_peer_links()
-    }
-
-    pub(crate) fn estimate_queue_delay(&self) -> Duration {
-        self.admission.fetch_window.estimate_delay()
     }
 
     /// Returns the encoded response to `request`. A worker that is cut off hears of no cordon, so it ends the fetch itself.
@@ -101,7 +97,9 @@ impl Fetcher {
         // A scan needs larger batches than a pass does.
         window.set_target(2 * rows_per_thread, Duration::ZERO);
         loop {
+            window.wait_for_demand(&self.admission.upload_window).await;
             let (jobs, permit) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_linger(rows_per_thread)).await?;
+            window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             self.metrics.record_window("fetch", window.get_status().limit);
             tokio::spawn(self.clone().process_fetches(jobs, permit));
         }
@@ -153,10 +151,9 @@ impl Fetcher {
             Ok(responses) => Vec::from_iter(jobs.into_iter().zip(responses)),
             Err(failure) => return fail_batch(jobs, permit, &failure),
         };
-        let (window, hold_start) = (&self.admission.upload_window, Instant::now());
-        let release = window.pace_answers(responses, permit.get_deadline(), |(job, response)| job.respond(response));
+        permit.record_success();
+        let release = self.admission.upload_window.pace_answers(responses, |(job, response)| job.respond(response));
         self.metrics.time_stage("fetch_hold", release).await;
-        permit.record_success(hold_start.elapsed());
     }
 
     async fn compute_responses(

@@ -21,6 +21,7 @@ use crate::worker::batching::{Batches, Job, Queue, create_queue, respond_to_fail
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::keyring::{Keyring, Token};
 use crate::worker::network::Network;
+use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
 /// The answers to a batch take 13 MB.
@@ -38,6 +39,7 @@ pub(super) struct PageFetcher {
     keyring: Arc<Keyring>,
     admission: Arc<AdmissionControl>,
     network: Arc<Network>,
+    view: Arc<View>,
     store: Arc<IndexStore>,
     pub(super) window: Arc<Window>,
     queue: Queue,
@@ -54,6 +56,7 @@ impl PageFetcher {
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             admission: shared.admission.clone(),
+            view: shared.view.clone(),
             network: shared.network.clone(),
             store,
             window,
@@ -85,6 +88,7 @@ impl PageFetcher {
         let linger = MAX_LINGER.min(LINGER_PER_PAGE * self.store.get_catalog().row_count());
         loop {
             let (jobs, permit) = batches.gather_batch(BATCH_SIZE, || linger).await?;
+            self.window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             tokio::spawn(self.clone().process_batch(jobs, permit));
         }
     }
@@ -124,7 +128,7 @@ impl PageFetcher {
         }
         match last_failure {
             Some(failure) => permit.record_failure(failure.code == ErrorCode::Overloaded),
-            None => permit.record_success(Duration::ZERO),
+            None => permit.record_success(),
         }
     }
 

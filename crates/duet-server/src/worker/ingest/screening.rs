@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use duet_control::{ScreenedUpload, Screening, TIMING};
 use duet_ledger::Decline;
-use duet_protocol::OutcomeQuery;
 use duet_protocol::http::ErrorCode;
+use duet_protocol::{DeviceId, OutcomeQuery, Request};
 
 use super::Ingest;
 use super::ack::create_decline_failure;
@@ -43,17 +43,19 @@ impl Ingest {
         jobs.into_iter().zip(uploads).enumerate().filter_map(select_job).unzip()
     }
 
+    /// Ends the permit of `job`, which the helper has not checked. If the call fails, the permit ends with its epochs.
+    pub(super) async fn cancel_check(&self, job: &Job) {
+        let unchecked_uploads = vec![describe_upload(&job.request, job.token.claims.get_subject())];
+        let _ = self.uplink.call(ScreenUploads { uploads: Vec::new(), unchecked_uploads }, TIMING.report_timeout).await;
+    }
+
     /// Returns one element for each of `uploads`.
     async fn request_screenings(&self, uploads: &[OpenedUpload]) -> Result<Vec<Screening>, Failure> {
         if uploads.is_empty() {
             return Ok(Vec::new());
         }
-        let describe_upload = |OpenedUpload { request, device, .. }: &OpenedUpload| ScreenedUpload {
-            id: request.get_upload_id(),
-            device: *device,
-            base_version: request.get_header().version,
-        };
-        let request = ScreenUploads { uploads: uploads.iter().map(describe_upload).collect() };
+        let screened = uploads.iter().map(|upload| describe_upload(&upload.request, upload.device)).collect();
+        let request = ScreenUploads { uploads: screened, unchecked_uploads: Vec::new() };
         let screenings = tokio::select! {
             result = self.uplink.call_with_retry(request, TIMING.submit_timeout) => {
                 result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))?
@@ -81,4 +83,8 @@ impl Ingest {
         let response = answer.await;
         job.respond(response);
     }
+}
+
+fn describe_upload(request: &Request, device: DeviceId) -> ScreenedUpload {
+    ScreenedUpload { id: request.get_upload_id(), device, base_version: request.get_header().version }
 }

@@ -102,9 +102,11 @@ impl Ingest {
             (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
         let window = &self.admission.upload_window;
         loop {
-            let (jobs, permit) = batches.gather_batch(upload_count, || self.view.get_batch_interval()).await?;
+            let get_linger = || self.view.get_batch_interval().max(window.get_saturated_linger(upload_count));
+            let (jobs, permit) = batches.gather_batch(upload_count, get_linger).await?;
             // The screening and the submission each wait for half a batch interval at a gateway.
             window.set_target(rows_per_thread, self.view.get_batch_interval());
+            window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             self.metrics.record_window("upload", window.get_status().limit);
             tokio::spawn(self.clone().process_uploads(jobs, permit));
         }
@@ -135,10 +137,13 @@ impl Ingest {
             Ok(result) => result,
             Err(failure) => return fail_batch(jobs, permit, &failure),
         };
-        permit.record_success(Duration::ZERO);
+        permit.record_success();
         let responses = jobs.into_iter().zip(&result.verdicts).zip(outcomes).map(async |((job, verdict), outcome)| {
             let response = match (outcome, *verdict) {
-                (Err(failure), _) => Err(failure),
+                (Err(failure), _) => {
+                    self.cancel_check(&job).await;
+                    Err(failure)
+                }
                 (Ok(CheckOutcome::OutOfRange), Verdict::Invalid) => Err(Failure::new(
                     ErrorCode::OutOfRange,
                     "the update failed the range check: it has values that the deployment's training rule cannot produce",

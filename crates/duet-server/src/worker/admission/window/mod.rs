@@ -4,6 +4,7 @@
 //! therefore wait before their fetch, where a refusal costs nothing, and an upload finds short queues.
 
 mod limit;
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -12,14 +13,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::limit::{ConcurrencyLimit, Sample};
+use self::pace::Pace;
 
 /// The target latency of a pipeline whose kernels take no time. It covers the variance of its queues.
 const BASE_TARGET: Duration = Duration::from_secs(1);
 /// A worker of one core needs about 2 s of requests in progress at 2,000,000 rows, or its batches shrink.
 const TARGET_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(500);
+/// The keys that a pass evaluates in one vector.
+const VECTOR_KEY_COUNT: usize = 4;
+/// An answer leaves after this long at any pace, well before its phone gives up.
+const MAX_HOLD_TIME: Duration = Duration::from_secs(10);
+/// The base latency is measured again at most once in this many epochs of 10 s.
+const PROBE_PERIOD_EPOCHS: u64 = 3;
 
 pub(crate) struct Window {
     state: Mutex<State>,
@@ -31,9 +39,12 @@ pub(crate) struct Window {
 
 struct State {
     limit: ConcurrencyLimit,
+    pace: Pace,
     /// The requests in progress, and those that wait to start.
     request_count: usize,
     in_flight_count: usize,
+    /// The answers that wait for this window's pace.
+    held_count: usize,
     /// When a batch last ended, or started as the only one.
     progress_time: Instant,
 }
@@ -48,7 +59,9 @@ pub(crate) struct BatchPermit {
     window: Arc<Window>,
     batch_size: usize,
     in_flight_count: usize,
+    limit: usize,
     start_time: Instant,
+    is_probe: bool,
 }
 
 impl Default for Window {
@@ -56,7 +69,14 @@ impl Default for Window {
         let mut limit = ConcurrencyLimit::default();
         limit.min_target = BASE_TARGET;
         Self {
-            state: Mutex::new(State { limit, request_count: 0, in_flight_count: 0, progress_time: Instant::now() }),
+            state: Mutex::new(State {
+                limit,
+                pace: Pace::default(),
+                request_count: 0,
+                held_count: 0,
+                in_flight_count: 0,
+                progress_time: Instant::now(),
+            }),
             change_signal: Notify::new(),
             last_release: tokio::sync::Mutex::new((Instant::now(), 0)),
         }
@@ -69,15 +89,26 @@ impl Window {
         self.state.lock().limit.min_target = BASE_TARGET + TARGET_PER_ROW_AND_THREAD * rows_per_thread + batching_delay;
     }
 
+    /// Passes on the ledger's `epoch`, which changes at the same time at all workers.
+    pub(crate) fn set_epoch(&self, epoch: u64) {
+        self.state.lock().limit.set_probe_period(epoch / PROBE_PERIOD_EPOCHS);
+    }
+
     /// Counts a request, whether it waits or is in progress, until the result is dropped.
     pub(crate) fn add_request(&self) -> impl Drop {
         self.state.lock().request_count += 1;
         scopeguard::guard(self, |window| window.update_state(|state| state.request_count -= 1))
     }
 
+    /// Records that a request has entered the queue.
+    pub(crate) fn record_arrival(&self) {
+        let State { limit, pace, .. } = &mut *self.state.lock();
+        pace.record_counts(limit, 0, 1);
+    }
+
     pub(crate) fn get_status(&self) -> WindowStatus {
         let State { limit, in_flight_count, .. } = &*self.state.lock();
-        WindowStatus { limit: limit.get_limit(), in_flight_count: *in_flight_count }
+        WindowStatus { limit: limit.get_current_limit(), in_flight_count: *in_flight_count }
     }
 
     /// Returns how long a new request would wait to start.
@@ -91,14 +122,57 @@ impl Window {
         latency.mul_f64(if is_growing { window_count.log2() } else { window_count - 1.0 })
     }
 
+    /// Returns how long a new fetch would wait beyond the target latency, if `upload_window` paces this window's answers.
+    pub(crate) fn estimate_fetch_delay(&self, upload_window: &Self) -> Duration {
+        let interval = {
+            let state = upload_window.state.lock();
+            state.pace.get_steady_interval(&state.limit)
+        };
+        let hold_time = {
+            let state = self.state.lock();
+            (interval * state.request_count as u32).saturating_sub(state.limit.get_target())
+        };
+        upload_window.estimate_delay() + self.estimate_delay().max(hold_time)
+    }
+
     /// Returns the time between two requests at the highest throughput that the pipeline has recently shown.
     pub(crate) fn get_interval(&self) -> Duration {
         self.state.lock().limit.get_interval()
     }
 
-    /// Returns half of the limit, so that two batches overlap.
+    /// Returns half of the limit, so that two batches overlap. A kernel rounds a batch up to its vectors, so this rounds down.
     pub(crate) fn get_max_batch_size(&self) -> usize {
-        self.get_status().limit / 2
+        let size = self.get_status().limit.div_ceil(2);
+        if size < 2 * VECTOR_KEY_COUNT { size } else { size - size % VECTOR_KEY_COUNT }
+    }
+
+    /// Returns how long a batch may wait to reach `batch_size`. That costs nothing while it would wait in a queue instead.
+    pub(crate) fn get_saturated_linger(&self, batch_size: usize) -> Duration {
+        let State { limit, pace, .. } = &*self.state.lock();
+        if pace.is_saturated() {
+            (limit.get_interval() * batch_size as u32).min(limit.get_target() / 4)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Waits until the answers that `upload_window` holds, and those in progress, last it no longer than the target latency.
+    /// Fetches gather meanwhile, so a saturated worker scans for large batches.
+    pub(crate) async fn wait_for_demand(&self, upload_window: &Self) {
+        loop {
+            let (interval, held_count) = {
+                let State { limit, pace, request_count, held_count, .. } = &*upload_window.state.lock();
+                (pace.get_interval(limit, *request_count), *held_count)
+            };
+            let (target, in_flight_count) = {
+                let state = self.state.lock();
+                (state.limit.get_target(), state.in_flight_count)
+            };
+            if interval * (held_count + in_flight_count) as u32 <= target {
+                return;
+            }
+            sleep(target / 16).await;
+        }
     }
 
     /// Waits until a batch of as many requests as `count_requests` returns can start, and returns the room in the window.
@@ -120,28 +194,45 @@ impl Window {
             state.progress_time = start_time;
         }
         state.in_flight_count += batch_size;
-        BatchPermit { window: self.clone(), batch_size, in_flight_count: state.in_flight_count, start_time }
+        BatchPermit {
+            window: self.clone(),
+            batch_size,
+            in_flight_count: state.in_flight_count,
+            limit: state.limit.get_limit(),
+            start_time,
+            is_probe: state.limit.is_probing() && state.in_flight_count == batch_size,
+        }
     }
 
-    /// Calls `release` for each of `answers`, at the pace at which this window takes the requests that they cause. Those
-    /// that remain at `deadline` leave at once, so that fetches go on while uploads hang.
-    pub(crate) async fn pace_answers<T>(&self, answers: Vec<T>, deadline: Instant, mut release: impl FnMut(T)) {
-        let mut answers = answers.into_iter();
+    /// Calls `release` for each of `answers`, at the pace at which this window takes the requests that they cause.
+    pub(crate) async fn pace_answers<T>(&self, answers: Vec<T>, mut release: impl FnMut(T)) {
+        self.state.lock().held_count += answers.len();
+        let mut answers =
+            scopeguard::guard(answers.into_iter(), |answers| self.state.lock().held_count -= answers.len());
         let pace = async {
             let mut last_release = self.last_release.lock().await;
             while answers.len() > 0 {
                 let change = self.change_signal.notified();
-                let (interval, group_size) = self.state.lock().compute_pace();
+                let (interval, limit) = {
+                    let State { limit, pace, request_count, .. } = &*self.state.lock();
+                    (pace.get_interval(limit, *request_count), limit.get_limit())
+                };
                 let release_time = last_release.0 + interval * last_release.1 as u32;
                 if Instant::now() < release_time {
                     let _ = timeout_at(release_time, change).await;
                     continue;
                 }
+                // Answers leave in groups, so that their uploads share segments.
+                let group_size = if interval.is_zero() { answers.len() } else { limit.div_ceil(4) };
                 *last_release = (Instant::now(), answers.by_ref().take(group_size).map(&mut release).count());
+                let State { limit, pace, held_count, .. } = &mut *self.state.lock();
+                *held_count -= last_release.1;
+                pace.record_counts(limit, last_release.1, 0);
             }
         };
-        let _ = timeout_at(deadline, pace).await;
-        answers.for_each(release);
+        let _ = timeout(MAX_HOLD_TIME, pace).await;
+        self.state.lock().held_count -= answers.len();
+        answers.by_ref().for_each(release);
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) {
@@ -150,33 +241,23 @@ impl Window {
     }
 }
 
-impl State {
-    /// Returns the time between two answers, and how many leave together, so that their uploads share segments. The time is
-    /// zero up to half of the limit, and that of the pipeline's throughput at the limit.
-    fn compute_pace(&self) -> (Duration, usize) {
-        let limit = self.limit.get_limit();
-        let pressure = (2 * self.request_count).saturating_sub(limit) as f64 / limit as f64;
-        (self.limit.get_interval().mul_f64(pressure), limit.div_ceil(4))
-    }
-}
-
 impl BatchPermit {
-    /// Returns the time at which the batch has taken twice its target latency.
-    pub(crate) fn get_deadline(&self) -> Instant {
-        self.start_time + 2 * self.window.state.lock().limit.get_target()
-    }
-
-    /// Ends a batch that has passed the whole pipeline, and whose results were then held for `hold_time`.
-    pub(crate) fn record_success(self, hold_time: Duration) {
-        let Self { batch_size, in_flight_count, start_time, .. } = self;
-        let sample = Sample { batch_size, in_flight_count, latency: start_time.elapsed(), hold_time };
-        self.window.state.lock().limit.record_sample(sample);
+    /// Ends a batch that has passed the whole pipeline.
+    pub(crate) fn record_success(self) {
+        let Self { batch_size, in_flight_count, limit, start_time, is_probe, .. } = self;
+        let sample = Sample { batch_size, in_flight_count, limit, latency: start_time.elapsed(), is_probe };
+        let State { limit, pace, request_count, .. } = &mut *self.window.state.lock();
+        limit.record_sample(sample);
+        if limit.has_queue() && *request_count > limit.get_limit() / 2 {
+            pace.record_saturation();
+        }
     }
 
     /// Ends a failed batch. A timeout or a refusal for overload lowers the limit, and any other failure measures nothing.
     pub(crate) fn record_failure(self, is_overloaded: bool) {
-        if is_overloaded || Instant::now() >= self.get_deadline() {
-            self.window.state.lock().limit.record_loss(self.batch_size);
+        let limit = &mut self.window.state.lock().limit;
+        if is_overloaded || self.start_time.elapsed() >= 2 * limit.get_target() {
+            limit.record_loss(self.batch_size);
         }
     }
 }

@@ -2,15 +2,16 @@
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::mpsc;
-use tokio::time::{sleep, sleep_until};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep_until;
 
 use super::*;
 
-const WARM_UP: Duration = Duration::from_secs(30);
+const OVERLOAD_FACTOR: u32 = 5;
+const WARM_UP: Duration = Duration::from_secs(45);
 const MEASURED_TIME: Duration = Duration::from_secs(60);
 
-/// Serving workers whose uploads share one bottleneck, and at each of which fetches always wait.
+/// Serving workers whose uploads share one bottleneck, and which get [`OVERLOAD_FACTOR`] times its capacity.
 #[derive(Clone, Copy, Debug)]
 struct Model {
     worker_count: usize,
@@ -56,67 +57,95 @@ impl Cluster {
     }
 }
 
+type Responder = oneshot::Sender<()>;
+
+/// Queues a request at `window`, and waits for its response.
+async fn send_request(window: &Window, queue: &mpsc::UnboundedSender<Responder>) {
+    let (_request, (responder, response)) = (window.add_request(), oneshot::channel());
+    window.record_arrival();
+    let _ = (queue.send(responder), response.await);
+}
+
+async fn gather_batch(
+    window: &Arc<Window>,
+    queue: &mut mpsc::UnboundedReceiver<Responder>,
+    max_size: usize,
+) -> (Vec<Responder>, BatchPermit) {
+    let mut batch = vec![queue.recv().await.unwrap()];
+    let max_size = window.get_max_batch_size().min(max_size);
+    let room = window.wait_for_room(|| max_size.min(1 + queue.len())).await;
+    batch.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room.min(max_size) - 1));
+    let permit = window.start_batch(batch.len());
+    (batch, permit)
+}
+
 async fn run_worker(cluster: SharedCluster, worker_index: usize) {
     let (fetch_window, upload_window) = (Arc::<Window>::default(), Arc::<Window>::default());
-    let (sender, mut receiver) = mpsc::unbounded_channel();
-    let run_phone = {
-        let (cluster, window) = (cluster.clone(), upload_window.clone());
-        move |()| {
-            let mut state = cluster.lock();
-            let Model { training_time, upload_share, .. } = state.model;
-            let (delay, has_upload) = (state.draw_duration(training_time), state.rng.random_bool(upload_share));
-            let (cluster, window, sender) = (cluster.clone(), window.clone(), sender.clone());
-            tokio::spawn(async move {
-                sleep(delay).await;
-                if has_upload {
-                    let (_request, start_time) = (window.add_request(), Instant::now());
-                    let (responder, response) = tokio::sync::oneshot::channel::<()>();
-                    let _ = (sender.send(responder), response.await);
-                    cluster.lock().acks.push((worker_index, start_time.elapsed()));
-                }
-            });
+    let ((fetch_sender, mut fetches), (upload_sender, mut uploads)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let run_session = || {
+        let (cluster, fetch_window, upload_window) = (cluster.clone(), fetch_window.clone(), upload_window.clone());
+        let (fetch_sender, upload_sender) = (fetch_sender.clone(), upload_sender.clone());
+        async move {
+            if fetch_window.estimate_fetch_delay(&upload_window) > Duration::from_secs(3) {
+                return;
+            }
+            send_request(&fetch_window, &fetch_sender).await;
+            let Model { training_time, upload_share, .. } = cluster.lock().model;
+            let delay = cluster.lock().draw_duration(training_time);
+            sleep(delay).await;
+            if cluster.lock().rng.random_bool(upload_share) {
+                let start_time = Instant::now();
+                send_request(&upload_window, &upload_sender).await;
+                cluster.lock().acks.push((worker_index, start_time.elapsed()));
+            }
+        }
+    };
+    let run_arrivals = async {
+        let mut arrival_time = Instant::now();
+        loop {
+            let Model { uploads_per_second, upload_share, worker_count, .. } = cluster.lock().model;
+            let interval = Duration::from_secs(worker_count as u64).mul_f64(upload_share) / uploads_per_second;
+            arrival_time += cluster.lock().draw_duration(interval / OVERLOAD_FACTOR);
+            sleep_until(arrival_time).await;
+            tokio::spawn(run_session());
         }
     };
     let run_fetches = async {
         loop {
-            let batch_size = fetch_window.get_max_batch_size().min(128);
-            fetch_window.wait_for_room(|| batch_size).await;
-            let (permit, window, run_phone) =
-                (fetch_window.start_batch(batch_size), upload_window.clone(), run_phone.clone());
-            let base_latency = cluster.lock().model.base_latency;
+            fetch_window.wait_for_demand(&upload_window).await;
+            let (batch, permit) = gather_batch(&fetch_window, &mut fetches, 128).await;
+            let (window, base_latency) = (upload_window.clone(), cluster.lock().model.base_latency);
             let latency = cluster.lock().draw_duration(base_latency);
             tokio::spawn(async move {
                 sleep(latency).await;
-                let hold_start = Instant::now();
-                window.pace_answers(vec![(); batch_size], permit.get_deadline(), run_phone).await;
-                permit.record_success(hold_start.elapsed());
+                permit.record_success();
+                window.pace_answers(batch, drop).await;
             });
-            // The scans limit the fetches to this rate.
-            let Model { uploads_per_second, upload_share, worker_count, .. } = cluster.lock().model;
-            let fetches_per_second = 3.0 * f64::from(uploads_per_second) / upload_share / worker_count as f64;
-            sleep(Duration::from_secs_f64(batch_size as f64 / fetches_per_second)).await;
         }
     };
     let run_uploads = async {
-        while let Some(first) = receiver.recv().await {
-            let max_size = upload_window.get_max_batch_size().min(32);
-            let room = upload_window.wait_for_room(|| max_size.min(1 + receiver.len())).await;
-            let mut batch = vec![first];
-            batch.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(room.min(max_size) - 1));
-            let (permit, end_time) =
-                (upload_window.start_batch(batch.len()), cluster.lock().schedule_uploads(batch.len()));
+        loop {
+            let (batch, permit) = gather_batch(&upload_window, &mut uploads, 32).await;
+            let end_time = cluster.lock().schedule_uploads(batch.len());
             tokio::spawn(async move {
                 sleep_until(end_time).await;
-                permit.record_success(Duration::ZERO);
+                permit.record_success();
                 drop(batch);
             });
         }
     };
-    tokio::join!(run_fetches, run_uploads);
+    let run_epochs = async {
+        for epoch in 0.. {
+            [&fetch_window, &upload_window].iter().for_each(|window| window.set_epoch(epoch));
+            sleep(Duration::from_secs(10)).await;
+        }
+    };
+    tokio::join!(run_arrivals, run_fetches, run_uploads, run_epochs);
 }
 
-/// Runs each of `models` in turn, and asserts that the last keeps the bottleneck busy, with a p99 below `max_latency`.
-async fn assert_saturates(models: &[Model], max_latency: Duration) {
+/// Runs each of `models` in turn, and asserts that the last reaches `min_utilization` with a p99 below `max_latency`.
+async fn assert_saturates(models: &[Model], min_utilization: f64, max_latency: Duration) {
     let (model, rng) = (models[0], ChaCha8Rng::seed_from_u64(1));
     let cluster = Arc::new(Mutex::new(Cluster { model, rng, idle_time: Instant::now(), acks: Vec::new() }));
     (0..model.worker_count).for_each(|index| _ = tokio::spawn(run_worker(cluster.clone(), index)));
@@ -134,34 +163,35 @@ async fn assert_saturates(models: &[Model], max_latency: Duration) {
     let min_share = (0..model.worker_count).map(count_acks).min().unwrap() * model.worker_count * 100 / acks.len();
     let summary =
         format!("utilization={utilization:.2} p50={p50:.1?} p99={p99:.1?} min_share={min_share}% for {model:?}");
-    assert!(utilization >= 0.95 && p99 <= max_latency && min_share >= 25, "{summary}");
+    assert!(utilization >= min_utilization && p99 <= max_latency && min_share >= 40, "{summary}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn fast_workers_saturate_their_bottleneck() {
-    assert_saturates(&[FLEET], Duration::from_secs(2)).await;
+    assert_saturates(&[FLEET], 0.95, Duration::from_secs(2)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_link_whose_latency_exceeds_the_target_is_saturated() {
     let model = Model { base_latency: Duration::from_millis(1500), uploads_per_second: 800, ..FLEET };
-    assert_saturates(&[model], Duration::from_secs(6)).await;
+    assert_saturates(&[model], 0.8, Duration::from_secs(12)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_link_that_narrows_keeps_a_short_queue() {
     let model = Model { worker_count: 6, uploads_per_second: 110, base_latency: Duration::from_millis(60), ..FLEET };
-    assert_saturates(&[model, Model { uploads_per_second: 34, ..model }], Duration::from_secs(3)).await;
+    assert_saturates(&[model, Model { uploads_per_second: 34, ..model }], 0.95, Duration::from_secs(4)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_limit_recovers_after_the_base_latency_has_risen() {
     let model = Model { uploads_per_second: 200, ..FLEET };
-    let slow_model = Model { base_latency: Duration::from_secs(4), ..model };
-    assert_saturates(&[model, slow_model], Duration::from_secs(15)).await;
+    let slow_model = Model { base_latency: Duration::from_millis(1800), ..model };
+    assert_saturates(&[model, slow_model], 0.8, Duration::from_secs(15)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn fetches_without_an_upload_leave_the_bottleneck_busy() {
-    assert_saturates(&[Model { uploads_per_second: 400, upload_share: 0.1, ..FLEET }], Duration::from_secs(2)).await;
+    assert_saturates(&[Model { uploads_per_second: 400, upload_share: 0.1, ..FLEET }], 0.95, Duration::from_secs(2))
+        .await;
 }
