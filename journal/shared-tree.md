@@ -57,7 +57,7 @@ Touching 128 rows in a short loop before copying them, to have more cache misses
 
 ## Between the operators
 
-The leader still sends the helper whole uploads. Its fetches go to the helper's serving workers and its uploads to the evaluating ones, so the helper
+[egress.md](egress.md#leases) later reversed this decision. The leader then still sent the helper whole uploads. Its fetches go to the helper's serving workers and its uploads to the evaluating ones, so the helper
 would have to pass the levels from one to the other, which costs as many bytes. A segment also mixes uploads whose fetches went to different workers.
 
 ## The cache
