@@ -243,7 +243,7 @@ mod tests {
     #[test]
     fn a_flipped_bit_in_a_layout_or_in_its_source_yields_no_message() {
         let error = check_after_damage(0, |inputs, _| {
-            bytemuck::bytes_of_mut(&mut inputs.layout.chunks[1].leaves[0][7])[0] ^= 16;
+            bytemuck::bytes_of_mut(&mut inputs.layout.chunks[1].leaves[1][7])[0] ^= 16;
         });
         assert_eq!(error, Some(Error::DamagedMemory("a layout")));
         for level in 0..4 {
