@@ -64,7 +64,7 @@ A serving worker used to decode each key only to drop it, and the evaluating wor
 | A first call that gathers the levels | One more round trip for every segment. |
 | A lease, which a full store refuses | Chosen. Only a failure causes a miss. |
 
-The first version dropped the levels when they were taken. A hedged relay then missed them, and its fast answer cancelled the first relay. One overloaded run relayed 219 KB for each upload, and the third
+The first version dropped the levels when they were taken. A hedged relay then misses them, and its fast answer cancels the first relay. That was found by reading, after one overloaded run had relayed 219 KB for each upload, and the third
 run of the table 130 KB instead of 122. Taken levels now stay for 5 s unless a lease needs their memory. Two later runs like the table's relayed 122 and 124 KB.
 
 ## The CPU time outside the kernels
@@ -96,9 +96,9 @@ The code makes it cheap. A key with its own tree and 4 active leaves can keep al
 |---|---|---|
 | The top level | Shared with the fetch | 7.8 |
 | The other levels, with their uncoded control bits | 34.6 | 3.6 |
-| Payloads, with their uncoded 24 bytes | 86.6 | 10.8 |
+| Payloads, with their uncoded 24 bytes | 86.6 | 10.5 |
 | Egress for each update | 294 | 195 |
-| The phone's session | 190 | 91 |
+| The phone's session | 190 | 90 |
 
 It would save a third of the egress, not half, because the fetch still needs 296 rows. The kernels' time depends on the catalog and would stay. It gains nothing in the first epoch. The work is in the envelope: the length of an upload
 would depend on its header, so admission and segments need two sizes. It is the largest remaining gain in bytes.

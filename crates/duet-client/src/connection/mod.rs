@@ -226,7 +226,8 @@ impl Connection {
         self.choose_worker_preferring(None, excluded).await
     }
 
-    /// Does the same as [`Self::choose_worker`], and returns `preferred` if that is among the choices.
+    /// Does the same as [`Self::choose_worker`], and returns `preferred` unless it is excluded or has failed. Service
+    /// discovery need not list it: a worker whose role has changed since a fetch still has that fetch's tree.
     pub(crate) async fn choose_worker_preferring(
         &self,
         preferred: Option<&Worker>,
@@ -234,6 +235,9 @@ impl Connection {
     ) -> Result<Worker, Error> {
         self.update_service().await;
         self.check_diagnosis()?;
+        if let Some(worker) = preferred.filter(|&worker| Some(worker) != excluded && !worker.has_failed_recently()) {
+            return Ok(worker.clone());
+        }
         let directory = self.get_directory(Party::Leader);
         let url = preferred.map(|worker| worker.get_url().into()).or_else(|| self.own_pool.as_ref()?.get_last_url());
         let worker = url.and_then(|url| directory.find_candidate(&url, excluded));

@@ -160,6 +160,22 @@ async fn unlisted_worker_is_used_only_within_the_retention() {
 }
 
 #[tokio::test]
+async fn an_upload_goes_to_the_worker_of_its_fetch_although_that_is_no_longer_listed() {
+    let cluster = MockCluster::start(2);
+    cluster.lock().service.max_age_seconds = 0;
+    let second_sample = cluster.lock().service.endpoints.split_off(1);
+    let (mut phone, log) = cluster.create_phone();
+    let ratings = [Rating { row: 1, value: 3.0 }];
+    let input = phone.fetch_training_input(&ratings, &mut rand::make_rng()).await.unwrap();
+    phone.prepare_upload(input, rand::make_rng()).await.unwrap();
+    cluster.lock().service.endpoints = second_sample;
+    tokio::time::sleep(REFRESH_INTERVAL).await;
+    assert_eq!(phone.get_connection().choose_worker(None).await.unwrap().get_url(), cluster.workers[1].url);
+    phone.flush_outbox().await.unwrap();
+    assert_eq!(log.list_attempts(RequestKind::Upload)[0].url, cluster.workers[0].url);
+}
+
+#[tokio::test]
 async fn public_records_are_read_and_verified() {
     let cluster = MockCluster::start(1);
     let upload_id = cluster.create_phone().0.run_session(&create_ratings(5)).await.unwrap().ack.get_upload_id();
