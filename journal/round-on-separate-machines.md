@@ -6,3 +6,23 @@ On 32 cores, 4 workers for each operator with roles and 70 ms between them leave
 its own network card and disk, which is where 0.4.0 left over half of the cores idle. Nor can it show how long 160 MB accumulators take between machines.
 
 The smallest cluster that can has 8 such workers for each operator, and rounds of 50,000, so that each worker has the load that it has among 33.
+
+## 8 workers for each operator
+
+Zen 4 hyperthreads on shared hosts, 20 ms between the operators, 2,000,000 rows, 7,000 sessions in progress, commit `4fdf53c0`. Each row is one run on the same machines, stopped after 340 to 400 s,
+and `duet check` passed on each. The Gaussian deviation was 14, to make the totals as large as with 200,000 phones.
+
+| | Rounds, s | Seal to publication, s | The leader's evaluating workers, idle |
+|---|---|---|---|
+| 0.4.0 | 69, 89, 82, 84 | 48, 35, 9.9, 9.2 | 36% |
+| Gaussian | 87, 104, 89, 66 | 13, 14, 13, 12 | 11% in the last round |
+| Ranking | 102, 109, 78, and 61 by the rate of an incomplete round | 13, 14, 3.6 | 27%, while the helper's were 12% idle |
+
+- The cores are no longer idle, but on these machines 0.4.0 left only a third idle, so the gain is 1.25 times. An evaluation takes about 18 ms of such a hyperthread, and is now the limit.
+- The first two rounds are slower to fill, because every row has 16 bits, and much quicker to publish.
+- The scaled deviation was a mistake. A quarter of the phones with twice the deviation has twice the relative variation in a row's count, so a few rows were beyond correction in every round, and each round had a widened pass.
+- A serving worker of the leader takes 16 ms for a session: 4 for the scan, 4 to 5 in its I/O threads, and the rest in the kernel and the overlay network.
+- With so few workers, roles divide badly: 2.3 serving workers were needed. The primary moved between 2 and 3, with no gain.
+- The largest session sent 233 KB, because a refused phone left the worker that had its tree.
+
+That leaves the question of the full size: whether 33 workers for each operator, with one primary and sums over many workers, stay as busy. That is where 0.4.0 was 44% busy.

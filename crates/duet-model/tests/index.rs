@@ -99,7 +99,7 @@ fn an_index_has_the_same_bytes_on_every_platform() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig { cases: 32, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
     fn any_rows_give_an_index_that_holds_each_rated_track_once(seed: u64, row_count in 1..400_u32, shift in 0..32) {
