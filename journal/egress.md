@@ -67,6 +67,13 @@ A serving worker used to decode each key only to drop it, and the evaluating wor
 The first version dropped the levels when they were taken. A hedged relay then misses them, and its fast answer cancels the first relay. That was found by reading, after one overloaded run had relayed 219 KB for each upload, and the third
 run of the table 130 KB instead of 122. Taken levels now stay for 5 s unless a lease needs their memory. Two later runs like the table's relayed 122 and 124 KB.
 
+Three runs at 2,000,000 rows with roles, whose 6 workers shared 3 hyperthreads, relayed 126, 131 and 137 KB. Hedged calls, expired leases and misses were not told apart. The 273 KB above assume 122.
+
+## The largest session
+
+Without any fault the largest session still sent 233 KB instead of 190, because its upload went to another worker than its fetch. The phone left that worker after one `overloaded` refusal, and also when service discovery
+stopped listing it, as after a change of its role. Two runs at 2,000,000 rows with roles and no refusal had 233,153 and 233,151 bytes. With the second cause removed, one run had 190,062.
+
 ## The CPU time outside the kernels
 
 In the same load, after the first three changes, 45% of the servers' time is in the threads for I/O and for opening requests. The profile is flat:
