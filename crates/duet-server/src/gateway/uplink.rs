@@ -127,8 +127,7 @@ impl Uplink {
 }
 
 /// Returns the gateways of the worker `id`, best first. With rendezvous hashing, the loss of one gateway moves only its
-/// own workers, and spreads them over the others. A gateway uses itself, so it leaves the directory if it cannot reach
-/// the primary.
+/// own workers, and spreads them over the others. A gateway uses itself.
 fn rank_gateways(directory: &WorkerDirectory, id: WorkerId) -> Vec<WorkerId> {
     let mut gateways = list_gateways(directory);
     gateways.sort_by_cached_key(|gateway| (gateway.id != id, hash_bytes(&encode(&(id, gateway.id)))));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header::RETRY_AFTER;
 use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use duet_control::TIMING;
@@ -26,13 +25,10 @@ pub(super) fn refuse_after_stop(
     let handle_request = move |request: Request, next: Next| {
         let guard = router_requests.clone().try_read_owned().ok().filter(|_| !router_signal.initialized());
         async move {
-            if guard.is_some() {
-                return next.run(request).await;
+            match guard {
+                Some(_guard) => next.run(request).await,
+                None => Failure::new(ErrorCode::Unavailable, "this worker is stopping").into_response(),
             }
-            let mut response = Failure::new(ErrorCode::Unavailable, "this worker is stopping").into_response();
-            // Another worker can take the request at once.
-            response.headers_mut().remove(RETRY_AFTER);
-            response
         }
     };
     let wait_until_idle = async move {
@@ -52,6 +48,7 @@ mod tests {
 
     use axum::body::Body;
     use axum::http::StatusCode;
+    use axum::http::header::RETRY_AFTER;
     use axum::routing::get;
     use tokio::time::{Instant, sleep};
     use tower_service::Service;
@@ -70,7 +67,8 @@ mod tests {
         stop_signal.set(()).unwrap();
 
         let refusal = send_request().await.unwrap();
-        assert_eq!((refusal.status(), refusal.headers().get(RETRY_AFTER)), (StatusCode::SERVICE_UNAVAILABLE, None));
+        assert_eq!(refusal.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(refusal.headers()[RETRY_AFTER], "1");
         let (response, result) = tokio::join!(earlier, idle);
         assert_eq!((response.unwrap().status(), result.unwrap()), (StatusCode::OK, ()));
         assert_eq!(start_time.elapsed(), HANDLER_DURATION + TIMING.retry_delay);
