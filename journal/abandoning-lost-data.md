@@ -63,4 +63,6 @@ and the garbage collection of restored rows assumes one. Instead the later param
 
 The last two were found by reading, before any test ran.
 
+One seeded disaster in about 450 found another: the build of an intact shard had begun before the abandonment of another shard, and waited for a total of the first pass, which is no longer released. Such a build now starts over.
+
 **Tests.** `abandonment.rs` among the tests of the ledger, the seeded simulation and the command line, `control/losses.rs`, and `cli/abandonment/drill.rs`, which runs the documented drill.

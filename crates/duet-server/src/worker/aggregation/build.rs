@@ -68,6 +68,18 @@ impl Builder {
             let build = ShardBuild { version, index, base: None, blobs: vec![blob.0], gram_sums: None };
             return self.store_build(build, Verification::Checksum, vec![blob]).await;
         };
+        tokio::select! {
+            biased;
+            () = self.plans.wait_until_first_pass_is_dropped(round) => {}
+            result = self.update_shard(round, index, base) => return result,
+        }
+        // The totals that continue a first pass are no longer released, so the build starts over.
+        self.corrected_builds.lock().remove(&(version, index));
+        self.update_shard(round, index, base).await
+    }
+
+    async fn update_shard(&self, round: Round, index: u32, base: BaseShard) -> Result<()> {
+        let version = round.get_output_version();
         let corrected = self.corrected_builds.lock().remove(&(version, index));
         if let Some(corrected) = corrected.filter(|corrected| corrected.build.base == Some(base))
             && !self.exchange.accepts_corrections(round).await

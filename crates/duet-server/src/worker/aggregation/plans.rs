@@ -34,6 +34,12 @@ impl Plans {
         wait_for_value(&self.plan, |plan| plan.as_ref().filter(is_rejected).map(drop)).await
     }
 
+    /// See [`ReducePlan::has_first_pass`]. The abandonment of one shard drops the first pass of all shards.
+    pub(super) async fn wait_until_first_pass_is_dropped(&self, round: Round) {
+        let is_dropped = |plan: &&Arc<ReducePlan>| plan.round == round && !plan.has_first_pass;
+        wait_for_value(&self.plan, |plan| plan.as_ref().filter(is_dropped).map(drop)).await
+    }
+
     /// Replaces the multiset hash of the current plan, if that is the plan of `round`.
     pub(super) fn correct_hash(&self, round: Round, hash: MultisetHash) {
         self.plan.send_modify(|plan| {
