@@ -63,6 +63,8 @@ and the garbage collection of restored rows assumes one. Instead the later param
 
 The last two were found by reading, before any test ran.
 
-One seeded disaster in about 450 found another: the build of an intact shard had begun before the abandonment of another shard, and waited for a total of the first pass, which is no longer released. Such a build now starts over.
+One seeded disaster in about 450 found another: the build of an intact shard had begun before the abandonment of another shard, and waited for a total of the first pass, which is no longer released. Such a build now starts over. A scenario provokes it: 9 of 12 seeds had over 60 failed sums before, and none has any now.
+
+Open: in that disaster, healthy workers that could not load the lost shard were cordoned for slow evaluation.
 
 **Tests.** `abandonment.rs` among the tests of the ledger, the seeded simulation and the command line, `control/losses.rs`, and `cli/abandonment/drill.rs`, which runs the documented drill.

@@ -49,7 +49,8 @@ type Approvals = Arc<Mutex<BTreeMap<u64, LostFiles>>>;
 #[test]
 fn every_disaster_keeps_the_remaining_promises() {
     if let Some(seed) = read_variable(SEED_VARIABLE) {
-        return simulate_seed(seed, simulate_disaster);
+        let inject_loss = |run: &mut Run| if rand::random_bool(0.3) { run.lose_blocks() } else { run.lose_files() };
+        return simulate_seed(seed, |directory| simulate_disaster(directory, inject_loss));
     }
     let first_seed = read_variable("DUET_SIMULATION_FIRST_SEED").unwrap_or(0);
     let count = (read_variable("DUET_SIMULATION_SEEDS").unwrap_or(0) / SEEDS_PER_DISASTER).max(MIN_DISASTER_COUNT);
@@ -64,7 +65,22 @@ fn every_disaster_keeps_the_remaining_promises() {
     }
 }
 
-fn simulate_disaster(directory: &Path) -> Report {
+/// The first pass cannot finish without the lost shard, so the builds of the intact shards wait for its totals.
+#[test]
+fn builds_of_intact_shards_continue_after_another_shard_is_abandoned() {
+    const NAME: &str = "abandonment::builds_of_intact_shards_continue_after_another_shard_is_abandoned";
+    if let Some(seed) = read_variable(SEED_VARIABLE) {
+        return simulate_seed(seed, |directory| simulate_disaster(directory, Run::lose_first_serving_shard));
+    }
+    (0..6).into_par_iter().for_each(|seed| {
+        let report = run_test_process::<Report>(&["--exact", NAME], &[], seed).unwrap();
+        // A build that keeps asking for a total of the first pass causes at least 60.
+        let failure_count = report.occurrences.get("a sum has failed").copied().unwrap_or(0);
+        assert!(failure_count < 20, "{failure_count} sums failed with seed {seed}");
+    });
+}
+
+fn simulate_disaster(directory: &Path, inject_loss: fn(&mut Run)) -> Report {
     let options = Options {
         worker_count: choose(&[3, 4, 5]),
         phone_count: 8,
@@ -88,11 +104,7 @@ fn simulate_disaster(directory: &Path) -> Report {
     run.scenario.world.images.take_image(&run.scenario.world.nodes, &[]);
     for _ in 0..choose(&[1, 1, 2]) {
         run.run_for(draw_duration(1000..15_000));
-        if rand::random_bool(0.3) {
-            run.lose_blocks()
-        } else {
-            run.lose_files()
-        }
+        inject_loss(&mut run);
         run.run_for(draw_duration(0..8000));
         if let Some(primary) = run.scenario.world.find_primary(choose(&PARTIES)).filter(|_| rand::random_bool(0.5)) {
             run.scenario.world.stop_process(primary, false);
@@ -177,6 +189,17 @@ impl Run {
                 |name: &str| ["segment", "shard", "serving", "list"].iter().any(|kind| name.starts_with(kind));
             let is_lost = |name: &String| !is_survivor && (names.contains(name) || loses_disks && is_blob(name));
             world.nodes[&id].files.lock().contents.retain(|name, _| !is_lost(name));
+        }
+    }
+
+    /// Restarts all workers without any copy of the serving shard 0.
+    fn lose_first_serving_shard(&mut self) {
+        let is_first = |blob: &BlobId| matches!(blob, BlobId::ServingShard { index: 0, .. });
+        let names = Vec::from_iter(self.required_blobs.iter().copied().filter(is_first).map(format_blob_name));
+        let world = &mut self.scenario.world;
+        for id in world.topology.nodes.clone().into_iter().filter(|id| id.get_role() == Role::Worker) {
+            world.stop_process(id, false);
+            world.nodes[&id].files.lock().contents.retain(|name, _| !names.contains(name));
         }
     }
 
