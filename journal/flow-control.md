@@ -24,19 +24,38 @@ and refused 4,318 fetches in three rounds.
 |---|---|
 | Constants for each core | Not built. A longer link outgrows them, and a narrow one needs 8 uploads where a fleet needs 700. |
 | Credits from each bottleneck | Not built. A link and a disk's own queue grant none, and the primary would need its own kind. |
-| A limit from the latency, as in FAST TCP (chosen) | `limit = n * target / latency + sqrt(n)`, for `n` requests in progress. One rule covers every stage up to the ledger's verdict. |
+| A limit from the latency, as in FAST TCP (chosen) | `limit = n * target / latency + sqrt(n) / 2`, for `n` requests in progress. One rule covers every stage up to the ledger's verdict. |
 
-Fetches and uploads each have such a limit. Answers to fetches leave at an interval that rises from zero at half of the uploads' limit to their throughput at the limit.
-That hold counts as latency, so the fetches' limit follows, and the queue forms before the scan, where batches fill and a refusal costs nothing.
+Fetches and uploads each have such a limit. While uploads queue, answers to fetches leave at the uploads' throughput, divided by the measured share of answers that lead to one.
+A scan starts only when the held answers are running out, so the queue forms before it, where batches fill and a refusal costs nothing.
+
+## Results
+
+These ran on six virtual CPUs of a busy Xeon (Emerald Rapids), without link-time optimization. The first version is the one that started at 32 requests and had no probes.
+
+| Load | Fixed limits | This design |
+|---|---|---|
+| Roles, 300 ms, 100,000 rows, sessions a second | 193 | 344, with the first version |
+| The same, alternating twice on an overloaded host | 157 and 153 | 286 and 168. The second run lacked processor time, and both have faster kernels too. |
+| Two combined workers, no delay, 200,000 rows, one run each | 335 | 322, with the first version |
+| 75 Mbit/s between the operators, which carry 34 acks a second | 17, and no publication, in release 0.4.0 | 29.8, and a round every 15 s, with the first version |
+| Five times a capacity of 50, rounds of 400 | | 50.5 acks a second and an upload p99 of 16 s, before scans waited for demand |
+
+The last run missed the goal of 3 s. A publication took 10 s and a round 8 s, so two sealed rounds kept admitted uploads waiting. Holding answers before the second seal was not tried.
 
 ## What failed
 
-These were found with a queueing model in virtual time, which is now the test of `admission/window/`.
+Most of these were found with a queueing model in virtual time, which is now the test of `admission/window/`.
 
-- **A target of twice the shortest latency** used 17% of a link with a latency of 1.5 s. A minimum is below the usual latency, so the limit hardly grew and answers were held. Three times gives 100%.
-- **A linear estimate of the backlog** refused a cold start, in which the limit triples in each round trip. The estimate is logarithmic while the latency is below half of the target.
+- **A target of twice the shortest latency** used 17% of a link with a latency of 1.5 s. A minimum is below the usual latency, so the limit hardly grew. Three times gives 100% without probes.
+- **A first limit of 32** filled a narrow link before the first sample, which then passed for the base. The seeded simulation had 888 relays for 100 answers. It starts at 4.
+- **Taking any latency at the minimum limit for the base** missed a base between one and two targets, and could take other workers' queue for it. Workers now probe together, at the same epoch of the ledger. That costs 15% on the 1.5 s link.
+- **Counting the hold as a fetch's latency**, with a deadline of two targets, released thousands of answers at once, because the fetches' limit had grown while nothing was held. It also left a slow worker with scans of 10 keys.
+- **Scaling the requests in progress** instead of the limit gave one of four workers 7% of an equal share. Batches fill a small limit less evenly. It now gets over 50%.
+- **The whole square root** gave a narrow link a p99 of 5.5 s in the model, against 3.1 s with half.
 
 ## Limits
 
-Phones that all train for 5 s between their fetch and their upload make the queue of uploads oscillate, up to 15 s in the model, which refuses nothing. The bottleneck stays busy.
-Workers that share a bottleneck converge slowly, and the smallest share in the model was a third of the mean.
+- A burst at a new cluster on a long link is still refused while the limits grow, and those phones get windows for 25 sessions a second. With 1,500 at one worker, the slowest fetch took 48 s.
+- Phones that all train for 5 s between their fetch and their upload make the queue of uploads oscillate, up to 17 s in the model. The bottleneck stays busy.
+- A worker has one role. With 8 workers the best split was 2.3 serving ones, and 2 or 3 left the other role a third idle.

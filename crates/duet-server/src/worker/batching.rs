@@ -184,7 +184,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_abandoned_request_is_skipped_and_a_dropped_job_has_no_verdict() {
         let (_queue, mut batches, mut responses) = queue_requests(2).await;
-        responses.remove(0).abort();
+        responses[0].abort();
+        assert!(responses.remove(0).await.unwrap_err().is_cancelled());
         let (jobs, _) = batches.gather_batch(3, || LINGER).await.unwrap();
         assert_eq!(jobs.len(), 1);
         drop(jobs);
