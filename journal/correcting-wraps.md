@@ -45,12 +45,30 @@ A NumPy model drew Poisson counts for 2,000,000 rows with a Zipf exponent of 0.8
 | A ramp from 3/8 to 8/8 | 16.1% | 72 | 0, 0, 0, 0, 0, 0 |
 
 The threshold is now 36. The mean square predicts a little better, by about 1% of the rows, but it would change the meaning of the stored scores. A threshold changes only which width is recorded.
-Round 2 has a prediction from one round only, and mostly still needs a widened pass.
+Round 2 has a prediction from one round only, and still had 4 such rows. It therefore widens a row at any score, which gave 12.1% at 16 bits and none beyond the search.
 
 Benchmarks that scale the deviation instead of the phones keep their widened pass. With 20,000 phones of deviation 22, threshold 66 leaves 256 rows beyond the search and threshold 33 leaves 73,
-with 7.4% and 12.3% of the rows at 16 bits. With 12,000 phones of deviation 7, no row was beyond it at thresholds up to 50.
+with 7.4% and 12.3% of the rows at 16 bits. With 50,000 of deviation 14 it was 83 in round 2 and then 2 to 26 a round, and a run on separate machines did have a widened pass in each round.
+With 12,000 phones of deviation 7, no row was beyond it at thresholds up to 50.
 
 ## The first two rounds
 
 At 8 bits the first round has over 20,000 rows with more than 8 wraps, by the same model's counts, and each may pass with probability 2^-55. That alone is near the limit, and larger values exceed it.
 So both rounds now have 16 bits, which makes their first pass about 1.7 times as long. An earlier entry held that memory forbids this. It had counted a second table beside the second accumulator, and those share one mapping.
+
+Rows with over 32,767 contributions still wrap in their two count lanes, so a large first round keeps one widened pass. 48 candidates would correct those. That was dropped, because a false checksum
+could then add 65,536 to the activity lane of an unchecked row, which the range check exists to prevent. [further-passes.md](further-passes.md) has the measured first rounds.
+
+## Measured
+
+`duet simulate` ran on 4 virtual CPUs of a busy Xeon (Emerald Rapids), with 300,000 rows, 2 one-thread workers for each operator, 3,000 phones a round of deviation 7, and 200 sessions.
+The builds alternated three times, and every check passed. The second also had a few unrelated fixes.
+
+| | Before | With the correction and 16 bits |
+|---|---|---|
+| Seal to publication of rounds 3 to 5, s | 8.6 to 11.8 | 3.6 to 4.7 |
+| Of the first two rounds, s | 9.1 to 12.7 | 3.8 to 5.1 |
+| Of the last round, on idle workers, s | 1.4 to 1.6 | 0.8 to 0.9 |
+| Steady updates for each CPU-second | 71.6, 71.2, 71.0 | 74.0, 71.3, 76.4 |
+
+These workers have no roles, so most of a publication's time is spent waiting for gaps.
