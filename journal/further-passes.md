@@ -11,6 +11,8 @@ The first guess was a deadlock that a timeout of 30 s ended, in the budget of th
 
 So that time was a replicated pass. The count lanes of the most popular rows exceed 16 bits, and the widened pass had only 16. The second evaluation of each part went to a worker that stored none of its segments,
 and asked the primary for the holders of each, 4 at a time. About 1,400 segments at 90 ms each give 31 s. That figure is an estimate: the small run has too few segments to show it.
+On 8 workers of 4 Zen 4 CPUs for each operator, with 50,000 phones a round, 0.4.0 did repeat it: 48 s and 35 s, of which 26 s and 17 s followed the second `Requests`. With 16 bits those rounds took 12.7 to 13.7 s,
+mostly with the split pass that is described below. A third round without a widened pass took 3.5 s.
 
 | Change | Effect |
 |---|---|
