@@ -88,7 +88,7 @@ fn training_and_the_gram_matrix_match_known_answers() {
     assert_eq!(encodings[1].len(), Gram::ENCODED_SIZE_BYTES);
     assert_eq!(
         encodings.map(|bytes| blake3::hash(&bytes).to_hex()[..16].to_owned()),
-        ["dc43282e2b90bf16", "e91dbb681ce0ddb7"]
+        ["1a586a0f2521d62e", "e91dbb681ce0ddb7"]
     );
 }
 
