@@ -70,8 +70,7 @@ impl TransferMeter {
         shows_rate: bool,
         count_bytes: impl FnOnce(&T) -> usize,
     ) -> T {
-        let start_time = Instant::now();
-        self.0.lock().entry(source).or_default().start_times.push(start_time);
+        let start_time = self.0.lock().entry(source).or_default().start_call();
         let mut byte_count = scopeguard::guard(0, |byte_count| {
             self.0.lock().entry(source).or_default().end_call(start_time, byte_count, shows_rate);
         });
@@ -95,6 +94,13 @@ impl TransferMeter {
 }
 
 impl SourceState {
+    /// Reads the clock under the caller's lock, so that `start_times` stays sorted when threads start calls together.
+    fn start_call(&mut self) -> Instant {
+        let start_time = Instant::now();
+        self.start_times.push(start_time);
+        start_time
+    }
+
     fn end_call(&mut self, start_time: Instant, byte_count: u64, shows_rate: bool) {
         self.start_times.remove(self.start_times.partition_point(|time| *time < start_time));
         (self.last_duration, self.byte_count) = (start_time.elapsed(), self.byte_count + byte_count);
@@ -111,9 +117,19 @@ impl SourceState {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::time::{sleep, timeout};
 
     use super::*;
+
+    #[test]
+    fn calls_of_many_threads_all_end() {
+        let meter = TransferMeter::default();
+        let read = || meter.measure_call(WorkerId(1), async {}, false, |()| 1).now_or_never().unwrap();
+        std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| (0..20_000).for_each(|_| read()))));
+        assert_eq!(meter.take_transfers()[0].byte_count, 160_000);
+        assert!(meter.take_transfers().is_empty());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_source_is_slow_only_while_it_is_awaited_and_its_reads_take_long() {
