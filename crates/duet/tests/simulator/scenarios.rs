@@ -59,6 +59,7 @@ test_scenarios! {
     role_outages,
     round_exceeds_disk,
     single_links,
+    slow_link,
     slow_workers,
     smallest,
     split_workers,

@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use super::DiskBudget;
 use super::effects::Effect;
 use crate::disk::DiskMode;
+use crate::network::Bottleneck;
 use crate::system::{get_time, skip_days};
 use crate::topology::{NodeId, choose, draw_duration, get_other_party};
 use crate::trace::count_occurrence;
@@ -56,6 +57,10 @@ define_kinds! {
     Partition,
     CutOperators,
     LossyNetwork,
+    /// One worker has little bandwidth.
+    SlowLink,
+    /// The operators have little bandwidth between them.
+    NarrowLink,
     SkewClock,
     PauseRounds,
     Drain,
@@ -68,13 +73,15 @@ define_kinds! {
 
 impl FaultKind {
     /// The faults after which a node or a link stays faulty. Partitions have the most variants.
-    pub const LASTING: [Self; 10] = [
+    pub const LASTING: [Self; 12] = [
         Self::PowerLoss,
         Self::Pause,
         Self::Throttle,
         Self::HangDisk,
         Self::FailDisk,
         Self::SlowDisk,
+        Self::SlowLink,
+        Self::NarrowLink,
         Self::CutLink,
         Self::Partition,
         Self::Partition,
@@ -83,7 +90,7 @@ impl FaultKind {
 
     pub fn hits_coordinators(self) -> bool {
         use FaultKind::*;
-        !matches!(self, SlowKernels | FillDisk | CorruptFile | Drain | FlipBit | StuckBit)
+        !matches!(self, SlowKernels | SlowLink | FillDisk | CorruptFile | Drain | FlipBit | StuckBit)
     }
 }
 
@@ -121,6 +128,15 @@ impl World {
             }
             FaultKind::LossyNetwork => {
                 Effect::LossyNetwork { loss: choose(&[0.0, 0.01, 0.05]), delay: choose(&[0.0, 0.01, 0.05]) }
+            }
+            FaultKind::SlowLink => {
+                let bytes_per_second = choose(&[20_000, 62_500, 250_000]);
+                Effect::LimitedBandwidth(Bottleneck::for_card(target, self.nodes.keys().copied(), bytes_per_second))
+            }
+            FaultKind::NarrowLink => {
+                let (nodes, other_nodes) = self.topology.nodes.iter().partition(|node| node.get_party() == party);
+                let bytes_per_second = choose(&[125_000, 500_000, 2_000_000]);
+                Effect::LimitedBandwidth(Bottleneck { nodes, other_nodes, bytes_per_second })
             }
             FaultKind::SkewClock => {
                 let is_skewed =

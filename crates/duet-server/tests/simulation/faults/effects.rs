@@ -8,6 +8,7 @@ use duet_server::MemoryFault;
 use duet_transport::Role;
 
 use crate::disk::DiskMode;
+use crate::network::Bottleneck;
 use crate::network::Links;
 use crate::node::Conditions;
 use crate::system::get_time;
@@ -40,6 +41,7 @@ pub enum Effect {
         loss: f64,
         delay: f64,
     },
+    LimitedBandwidth(Bottleneck),
     SkewedClock(NodeId, i64),
     PausedRounds(Party),
     Draining(NodeId),
@@ -103,6 +105,7 @@ impl World {
                 | Effect::Disk(id, _)
                 | Effect::Draining(id)
                 | Effect::MemoryFault(id, _) => _ = affected.insert(*id),
+                Effect::LimitedBandwidth(Bottleneck { nodes, .. }) => affected.extend(nodes),
                 Effect::LossyNetwork { .. } | Effect::PausedRounds(_) => return None,
             }
         }
@@ -124,6 +127,7 @@ impl World {
                 Effect::MemoryFault(id, fault) => machines.entry(*id).or_default().0.memory_fault = Some(*fault),
                 Effect::Disk(id, mode) => machines.entry(*id).or_default().1 = *mode,
                 Effect::CutLink(cuts) | Effect::Partition { cuts, .. } => links.cuts.extend(cuts),
+                Effect::LimitedBandwidth(bottleneck) => links.bottlenecks.push(bottleneck.clone()),
                 Effect::LossyNetwork { loss, delay } => {
                     (links.loss_probability, links.delay_probability) = (*loss, *delay)
                 }
