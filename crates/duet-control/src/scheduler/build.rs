@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::{GramSums, Rule};
 use duet_protocol::{UpdateOrigin, Version};
@@ -175,7 +176,10 @@ impl Build {
         let awaited = running.iter().filter(|(index, _)| has_totals && !waiting_shards.contains(index));
         let holders = awaited.flat_map(|(_, workers)| workers).copied().collect();
         membership.leases.set_holders(now, Work::Build, &holders);
-        let expired = membership.leases.list_expired(now, Work::Build, |_, wait| wait.unwrap_or(SLACK));
+        // The other operator may still be in a pass.
+        let pass_duration = membership.create_duration_estimator()(UPDATE_BATCH_SIZE);
+        let expired =
+            membership.leases.list_expired(now, Work::Build, |_, wait| wait.unwrap_or(SLACK).max(pass_duration));
         // An idle worker takes at most as many repetitions as it has had shards.
         let (directory, shard_count) =
             (membership.directory.clone(), chain.get_deployment().get_parameters().get_shard_count());

@@ -197,6 +197,18 @@ impl Reducer {
         })
     }
 
+    /// Reports this worker unless `totals` is the sum of `inputs`. In an operator of two workers no vote can name it.
+    async fn check_addition(&self, shard: Arc<ShardQuery>, mut totals: Vec<u8>, inputs: Vec<Vec<u8>>) {
+        let subtract = move || {
+            let result =
+                inputs.iter().try_for_each(|input| combine_totals(&shard.widths, &mut totals, Sign::Minus, input));
+            result.is_ok() && totals.iter().any(|byte| *byte != 0)
+        };
+        if self.compute.run(Priority::Publication, subtract).await {
+            self.events.report_fault(self.identity.id, Fault::WrongResult);
+        }
+    }
+
     /// Returns the sum of `sums`, and the hash of each.
     async fn add_sums(
         &self,
@@ -209,8 +221,11 @@ impl Reducer {
         let offset = rand::random_range(0..sums.len().max(1));
         sums.rotate_left(offset);
         let fan_in = MIN_FAN_IN.max(FAN_IN_BYTES / shard.size_bytes.max(1));
+        let mut replicated_inputs = Vec::new();
         let mut sums = stream::iter(sums).buffer_unordered(fan_in).map_ok(|(index, sum): (usize, PartialSum)| {
             hashes[index] = sum.hash;
+            // A copy, because the received bytes count against the budget of reads.
+            replicated_inputs.extend(sum.hash.map(|_| sum.totals.to_vec()));
             sum
         });
         let first: Result<_, SumError> = sums.try_next().await;
@@ -224,6 +239,9 @@ impl Reducer {
         }
         drop(sums);
         self.faults.corrupt_bytes(MemoryRegion::PartialSum, &mut totals);
+        if !replicated_inputs.is_empty() {
+            self.check_addition(shard.clone(), totals.clone(), replicated_inputs).await;
+        }
         Ok((PartialSum { multiset_hash, hash: shard.hash_totals(&totals), totals: totals.into() }, hashes))
     }
 }

@@ -251,7 +251,7 @@ impl Totals {
         sampler: Option<&NoiseSampler>,
         mut sum: &[u8],
     ) -> anyhow::Result<Vec<u8>> {
-        let mut totals = Vec::with_capacity(sum.len());
+        let (mut totals, mut has_wrong_noise) = (Vec::with_capacity(sum.len()), false);
         for (row, width) in shard.rows.clone().zip(&shard.widths).filter_map(|(row, width)| Some((row, (*width)?))) {
             let mut total =
                 RowTotal::decode(width, sum.split_off(..width.get_total_bytes()).context("the sum is short")?);
@@ -261,13 +261,17 @@ impl Totals {
                     self.faults.corrupt_bytes(MemoryRegion::Noise, bytemuck::bytes_of_mut(&mut noise[0]));
                 }
                 total.lanes.iter_mut().zip(noise).for_each(|(lane, noise)| *lane = lane.wrapping_add(noise));
-                total.checksum =
-                    total.checksum.wrapping_add(RowTotal::new(sampler.sample_row(std::hint::black_box(row))).checksum);
+                let second_noise = sampler.sample_row(std::hint::black_box(row));
+                total.checksum = total.checksum.wrapping_add(RowTotal::new(second_noise).checksum);
+                has_wrong_noise |= noise != second_noise;
             }
             if shard.query.kind == PassKind::Replicated {
                 total.checksum = 0;
             }
             total.encode(width, &mut totals);
+        }
+        if has_wrong_noise {
+            self.events.report_fault(self.identity.id, Fault::WrongResult);
         }
         Ok(totals)
     }
