@@ -14,6 +14,7 @@ mod timer;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{TIMING, WorkerId, WorkerInfo, may_use_reserve};
@@ -21,9 +22,13 @@ use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
 use duet_transport::{Router, RpcError, Side};
+use futures::StreamExt;
 use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::scrubber::run_scrubber;
 use self::store::{BlobStore, is_out_of_space};
@@ -35,6 +40,9 @@ use crate::worker::network::Network;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared, route};
 
+/// A read that is late by both of these also starts at the next holder.
+const MIN_READ_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const READ_HEDGE_FACTOR: u32 = 4;
 /// For each source of a restore. Sources share no permits.
 const MAX_RESTORES: usize = 4;
 /// Each reads whole files from the devices of other workers.
@@ -55,6 +63,8 @@ pub(crate) struct Storage {
     /// The restores from cordoned workers and from damaged copies, which can wait for hung disks.
     fallback_restores: Semaphore,
     deletions: Semaphore,
+    /// That of the last successful read from another worker.
+    read_duration: Mutex<Duration>,
 }
 
 impl Storage {
@@ -71,6 +81,7 @@ impl Storage {
             peer_restores: Semaphore::new(MAX_RESTORES),
             fallback_restores: Semaphore::new(MAX_RESTORES),
             deletions: Semaphore::new(MAX_SURPLUS_DELETIONS),
+            read_duration: Mutex::default(),
         }
     }
 
@@ -253,26 +264,35 @@ impl Storage {
         check_hash(id, list.with_context(|| format!("no worker has a readable copy of {id:?}"))?)
     }
 
+    /// Asks `holders` in turn, the next whenever a read fails or takes several times as long as the last successful one.
     async fn read_from_any(
         &self,
         id: BlobId,
         holders: Vec<WorkerId>,
         cordoned_holders: &mut BTreeSet<WorkerId>,
     ) -> Option<Payload> {
-        for holder in self.order_holders(holders) {
-            let request = ReadBlob { id, searches_operator: false };
+        let read = async |holder| {
+            let (request, start_time) = (ReadBlob { id, searches_operator: false }, Instant::now());
             // This call fails as soon as `holder` is cordoned.
             let result =
                 self.network.read_from_worker(holder, request, TIMING.attempt_timeout, |bytes| bytes.len()).await;
+            (holder, result, start_time.elapsed())
+        };
+        let (mut holders, mut reads) = (self.order_holders(holders).into_iter(), FuturesUnordered::new());
+        loop {
+            reads.extend(holders.next().map(read));
+            let hedge_delay = MIN_READ_HEDGE_DELAY.max(READ_HEDGE_FACTOR * *self.read_duration.lock());
+            let Ok(finished) = timeout(hedge_delay, reads.next()).await else { continue };
+            let (holder, result, duration) = finished?;
             let directory = self.view.get_directory(Side::Own);
             if result.is_err() && directory.get_member(holder).is_some_and(|member| member.state.get_fault().is_some())
             {
                 cordoned_holders.insert(holder);
             } else if let Some(bytes) = verify_response(id, result) {
+                *self.read_duration.lock() = duration;
                 return Some(bytes);
             }
         }
-        None
     }
 
     async fn read_from_cordoned(&self, id: BlobId, holders: BTreeSet<WorkerId>) -> Option<Payload> {
