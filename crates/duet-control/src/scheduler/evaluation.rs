@@ -195,20 +195,23 @@ impl Evaluation {
     }
 
     /// Frees the batches that the holder of `expiry` has in the next version's round, if it is late by `extension`.
+    /// Returns whether it has freed any.
     pub(super) fn move_accumulator(
         &mut self,
         now: Duration,
         chain: &Chain,
         (expiry, extension): (Expiry, Duration),
         membership: &mut Membership,
-    ) {
+    ) -> bool {
         if let Some(work) = self.find_sealed_round(chain)
             && expiry.exceeds_limit(work.timeout_count, extension)
             && work.count_evaluated_uploads(expiry.holder) > 0
         {
             work.timeout_count += 1;
             work.discard_accumulator(now, expiry, membership);
+            return true;
         }
+        false
     }
 
     fn find_sealed_round(&mut self, chain: &Chain) -> Option<&mut RoundWork> {

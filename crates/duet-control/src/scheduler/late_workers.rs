@@ -6,9 +6,9 @@ use std::time::Duration;
 use duet_ledger::Chain;
 use duet_protocol::Version;
 
-use super::leases::Work;
+use super::leases::{SLACK, Work};
 use super::{Notice, Scheduler};
-use crate::{Fault, Transfer, WorkerId};
+use crate::{Fault, TIMING, Transfer, WorkerId};
 
 /// The size of a large read, whose bytes count only at its end.
 const READ_BYTES: u64 = 1 << 20;
@@ -17,6 +17,8 @@ const READ_BYTES: u64 = 1 << 20;
 pub(super) struct LateWorkers {
     /// The workers for whose slow transfers each worker waited at its last report.
     slow_sources: BTreeMap<WorkerId, Vec<WorkerId>>,
+    /// When each worker lost its accumulator for slow transfers that no recent rate could be compared with.
+    move_times: BTreeMap<WorkerId, Duration>,
     /// The latest version for which each worker has missed a lease.
     delayed_versions: BTreeMap<WorkerId, Version>,
 }
@@ -77,17 +79,25 @@ impl Scheduler {
             let repetition_duration = self.aggregation.evaluation.estimate_repetition(id, &self.membership);
             if self.membership.leases.find_peer_rate(now, Work::Transfer, id).is_none_or(|(_, is_recent)| !is_recent) {
                 // Every link may have become slow. Reading the accumulator from another worker shows that.
-                self.aggregation.evaluation.move_accumulator(
-                    now,
-                    chain,
-                    (expiry, repetition_duration),
-                    &mut self.membership,
-                );
+                let evaluation = &mut self.aggregation.evaluation;
+                let has_moved =
+                    evaluation.move_accumulator(now, chain, (expiry, repetition_duration), &mut self.membership);
+                self.late_workers.move_times.extend(has_moved.then_some((id, now)));
             } else if expiry.exceeds_limit(0, repetition_duration) {
                 self.membership.leases.record_miss(expiry);
                 self.health.record_missed_lease(now, id);
             }
         }
+        // If the reads from the accumulator's next worker are not slow, the first worker was the cause.
+        self.late_workers.move_times.retain(|id, time| {
+            let (rate, is_recent) = self.membership.leases.find_peer_rate(now, Work::Transfer, *id).unwrap_or_default();
+            let is_confirmed =
+                is_recent && rate as f64 * (TIMING.report_interval / 2).as_secs_f64() > READ_BYTES as f64;
+            if is_confirmed {
+                self.health.record_missed_lease(now, *id);
+            }
+            !is_confirmed && now < *time + 2 * SLACK
+        });
     }
 
     /// A cordoned worker loads too, which tests it at full size before its return.

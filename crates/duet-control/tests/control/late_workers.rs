@@ -73,7 +73,7 @@ fn slow_transfers_cordon_only_the_workers_that_they_have_in_common() {
 }
 
 #[test]
-fn a_slow_source_loses_only_its_accumulator_while_no_other_transfer_shows_a_higher_rate() {
+fn a_slow_source_loses_only_its_accumulator_until_another_transfer_shows_a_higher_rate() {
     let mut harness = Harness::new(1);
     harness.add_holder(0, &[0]);
     (1..WORKER_COUNT).for_each(|number| _ = harness.add_holder(number, &[]));
@@ -84,6 +84,8 @@ fn a_slow_source_loses_only_its_accumulator_while_no_other_transfer_shows_a_high
     let assignments = list_assignments(&harness.run_for(SETTLING_MS));
     assert!(matches!(assignments[..], [(1.., 0)]), "{assignments:?}");
     assert_eq!(list_cordoned(&harness), [0_u64; 0]);
+    run_transfers(&mut harness, REPORT_INTERVAL_MS, 0, |_, _| false);
+    assert_eq!(list_cordoned(&harness), [0]);
 }
 
 #[test]
