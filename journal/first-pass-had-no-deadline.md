@@ -16,4 +16,4 @@ The limit includes the time to repeat the worker's share. And it doubles each ti
 
 **Cost.** A late worker's share is evaluated twice. The RPC has one more command.
 
-**Test.** `a_batch_that_its_worker_never_evaluates_moves_to_another_worker` and the others in `tests/control/deadlines.rs` of `duet-control`.
+**Test.** `a_batch_that_its_worker_never_evaluates_moves_to_another_worker` and the others in `tests/control/leases.rs` of `duet-control`.
