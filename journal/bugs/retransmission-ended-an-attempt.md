@@ -5,7 +5,10 @@
 **Cause.** One connection cannot tell a dead worker from a slow link. A longer limit would have delayed every phone of a worker that dies.
 
 **Fix.** 1.5 s before the limit the phone repeats service discovery at another worker, which its retry needs anyway. An answer shows that the link works, and the limit
-stays. Without one the limit is four times as long. The second connection passes through the same queue, so it is rarely faster than the retransmission.
+stays. Without one the limit is four times as long.
+
+**Wrong guess.** That the second connection, which passes through the same queue, would not overtake the first. Under load it did in 3 of 4 runs of the test.
+So after its answer the first connection gets as long again as that answer took.
 
 **Cost.** If every worker is silent, an attempt lasts 18 s instead of 4.5 s.
 

@@ -166,7 +166,10 @@ impl LivenessMonitor {
             let wait_for_timeout = async {
                 sleep_until(received_at + limit - options.probe_delay).await;
                 if get_receive_time() == received_at {
-                    _ = timeout_at(received_at + SILENT_LINK_FACTOR * limit, wait_for_link()).await;
+                    // The other connection's delay measures the link, and this one's bytes can be just behind its answer.
+                    let check_time = Instant::now();
+                    let check_link = wait_for_link().then(|()| sleep(check_time.elapsed()));
+                    _ = timeout_at(received_at + SILENT_LINK_FACTOR * limit, check_link).await;
                     sleep_until(received_at + limit).await;
                 }
             };
