@@ -4,7 +4,7 @@
 //! alike. So the encoding and the scores are a stored format, and both operators must change a threshold in the same release.
 
 use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
-use duet_model::Rule;
+use duet_model::{NoiseSettings, Rule};
 use duet_protocol::Version;
 
 /// A score is 0 for a change whose largest lane is up to 5/8 of a width's limit, and full from 10/8 of it. The largest
@@ -31,6 +31,8 @@ const POWER_UNITS: u64 = 4;
 const MAX_POWERS: [u64; MAX_AVERAGED_ROUNDS as usize] = [3, 4, 5, 6];
 /// Up to this many rows, 4 bits save an upload too little time to risk a further pass.
 const MAX_UNPAIRED_CATALOG_ROWS: u32 = 1 << 16;
+/// Above this, the operators' noise alone wraps two lanes of 16 bits in too many rows (`docs/totals.md`).
+const MAX_16_BIT_NOISE_MULTIPLIER: f64 = 8.0;
 
 /// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the
 /// latest version. A table without history has all zeros.
@@ -69,15 +71,24 @@ impl WidthHistory {
         rule == Rule::Ranking && catalog_rows > MAX_UNPAIRED_CATALOG_ROWS
     }
 
+    /// Returns the width that the operators' `noise` needs in every row, whatever the row's last changes were.
+    pub fn get_min_width(noise: Option<&NoiseSettings>) -> Width {
+        match noise {
+            None => Width::Bits4,
+            Some(noise) if noise.noise_multiplier <= MAX_16_BIT_NOISE_MULTIPLIER => Width::Bits16,
+            Some(_) => Width::Bits32,
+        }
+    }
+
     /// Returns the widths in rounds N and N + 1, where N is the `version` that records this history.
     ///
     /// The first two rounds have no prediction, and get 16 bits. At 8 they could have so many wrapped rows that one might pass
     /// its checksum. `round_count` does not identify those rounds, because a guard's mark resets it.
-    pub fn get_widths(self, version: Version) -> [Width; 2] {
+    pub fn get_widths(self, version: Version, min_width: Width) -> [Width; 2] {
         let mut widths = self.widths;
         let unpredicted_count = (widths.len() as u64).saturating_sub(version.0) as usize;
         widths[..unpredicted_count].fill(Width::Bits16);
-        widths
+        widths.map(|width| width.max(min_width))
     }
 
     /// Returns the history in version N + 1, given the row's `change` in round N and the result of [`Self::allows_4_bits`].
@@ -201,8 +212,23 @@ mod tests {
         let mut history = WidthHistory::decode([0; 3]);
         for (flags, expected) in [(0, [Bits16; 2]), (0x10, [Bits16, Bits8]), (0x20, [Bits8; 2]), (0x30, [Bits8; 2])] {
             let version = Version(u64::from(flags >> 4));
-            assert_eq!((history.encode(), history.get_widths(version)), ([flags, 0, 0], expected));
+            assert_eq!(
+                (history.encode(), history.get_widths(version, WidthHistory::get_min_width(None))),
+                ([flags, 0, 0], expected)
+            );
             history = history.advance(&[0; LANE_COUNT], false);
+        }
+    }
+
+    #[test]
+    fn noise_has_its_width_in_the_first_rounds_and_after_empty_ones() {
+        for (noise_multiplier, expected) in [(8.0, Bits16), (8.1, Bits32)] {
+            let width = WidthHistory::get_min_width(Some(&NoiseSettings { noise_multiplier, max_session_count: 1 }));
+            let mut history = WidthHistory::decode([0; 3]);
+            for version in 0..5 {
+                assert_eq!(history.get_widths(Version(version), width), [expected; 2]);
+                history = history.advance(&[0; LANE_COUNT], true);
+            }
         }
     }
 
@@ -217,9 +243,9 @@ mod tests {
                 if mark_mask >> version & 1 == 1 {
                     serving_row.set_mark(1);
                 }
-                let expected = history.get_widths(Version(version))[1];
+                let expected = history.get_widths(Version(version), Width::Bits4)[1];
                 history = WidthHistory::decode(serving_row.get_annotations());
-                let actual = history.get_widths(Version(version + 1))[0];
+                let actual = history.get_widths(Version(version + 1), Width::Bits4)[0];
                 assert_eq!(actual, expected, "change={change} mark_mask={mark_mask:#b} version={version}");
             }
         }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::aggregation::{AggregationEvent, ShardVerifier, Verification};
+use duet_control::aggregation::{AggregationEvent, ShardVerifier, Verification, WidthHistory};
 use duet_control::{BaseShard, Event, ShardBuild};
+use duet_dpf::Width;
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Round, Version};
 use futures::future::try_join_all;
@@ -30,6 +31,7 @@ pub(super) struct Builder {
     updater: Arc<ShardUpdater>,
     storage: Arc<Storage>,
     exchange: Exchange,
+    min_width: Width,
     bulk_slots: Semaphore,
     /// This worker's builds of the version that it last built.
     builds: Mutex<Vec<(ShardBuild, Verification)>>,
@@ -53,6 +55,7 @@ impl Builder {
             updater: Arc::new(ShardUpdater::new(shared, storage.clone())),
             storage,
             exchange,
+            min_width: WidthHistory::get_min_width(shared.identity.deployment.get_parameters().learning.noise.as_ref()),
             bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
             builds: Mutex::default(),
             corrected_builds: Mutex::default(),
@@ -91,7 +94,8 @@ impl Builder {
         if base.upload_count == 0 {
             return self.build_verified_shard(shard, history, None, Verification::Checksum).await;
         }
-        let predicted_widths = history.widths.iter().map(|row| row.get_widths(round.get_input_version())[0]).collect();
+        let predicted_widths =
+            history.widths.iter().map(|row| row.get_widths(round.get_input_version(), self.min_width)[0]).collect();
         let mut verifier = self.exchange.open_first_totals(round, index, predicted_widths).await?;
         if verifier.get_next_pass().is_none() {
             return self.build_verified_shard(shard, history, Some(verifier), Verification::Checksum).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use duet_control::ModelLocations;
 use duet_control::aggregation::{RowWidths, WidthHistory};
-use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable};
+use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable, Width};
 use duet_ledger::BlobId;
 use duet_model::{CheckPeriod, GuardState};
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
@@ -23,6 +23,7 @@ pub(super) struct Table {
     pub(super) memory: Arc<RwLock<ServingTable>>,
     pub(super) shards: Vec<Shard>,
     record_hash: Digest,
+    min_width: Width,
     /// Bounds the number of tables in memory.
     _lease: OwnedSemaphorePermit,
 }
@@ -61,7 +62,8 @@ impl Table {
         };
         let shards = (0..).zip(sources).map(create_shard).collect();
         let memory = Arc::new(RwLock::new(memory));
-        Self { record_hash: record.compute_hash(), locations, memory, shards, _lease: lease }
+        let min_width = WidthHistory::get_min_width(parameters.learning.noise.as_ref());
+        Self { record_hash: record.compute_hash(), min_width, locations, memory, shards, _lease: lease }
     }
 
     pub(super) fn get_version(&self) -> Version {
@@ -89,7 +91,7 @@ impl Table {
             *shard.hash.lock() = hash;
             *shard.trailer.lock() = trailer.to_vec();
             let get_width = |row: &ServingRow, offset: usize| {
-                WidthHistory::decode(row.get_annotations()).get_widths(table.get_version())[offset]
+                WidthHistory::decode(row.get_annotations()).get_widths(table.get_version(), table.min_width)[offset]
             };
             Ok([0, 1]
                 .map(|offset| RowWidths::new(&Vec::from_iter(rows.iter().map(|row| Some(get_width(row, offset)))))))
