@@ -26,3 +26,4 @@ The permit of an upload that the helper could not open at first stayed for 30 s,
 
 Permits are only in the primary's memory, and one whose submission is refused ends after 30 s. So a device gets up to `max_device_failures` further verdicts for each
 change of the primary, and for each 30 s in which checks complete and the ledger takes none of its uploads.
+A permit also stops counting [when its upload expires](bugs/permits-of-expired-uploads-blocked-a-device.md), which gives as many for a check that outlasts a seal and its publication.

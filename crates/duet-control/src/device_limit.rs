@@ -108,7 +108,9 @@ impl DeviceLimiter {
 
     /// Permits the checks of `upload` only if its device has a failure left for it, and for each of its checks in progress.
     pub fn screen_upload(&mut self, chain: &Chain, upload: &ScreenedUpload) -> Screening {
-        if chain.get_upload_status(upload.id, upload.base_version) == UploadStatus::Listed {
+        let get_status = |upload: &ScreenedUpload| chain.get_upload_status(upload.id, upload.base_version);
+        let status = get_status(upload);
+        if status == UploadStatus::Listed {
             return Screening::Listed;
         }
         let Some(limits) = chain.get_parameters().get_device_limits() else { return Screening::Check };
@@ -120,11 +122,15 @@ impl DeviceLimiter {
             return Screening::DeviceLimit;
         }
         self.pending_checks.set_epoch(chain.get_epoch());
-        let pending_count = self.pending_checks.count_other_uploads(upload.device, upload.id);
+        // A failed attempt leaves its permit, and no retry ends it once the upload is listed or closed. All permits count
+        // against a closed `upload`, which would otherwise allow any number of concurrent checks.
+        let is_pending =
+            |other: &ScreenedUpload| status != UploadStatus::Undecided || get_status(other) == UploadStatus::Undecided;
+        let pending_count = self.pending_checks.list_other_uploads(upload).filter(is_pending).count() as u32;
         if limits.max_failures > 0 && self.counts.count_failures(device) + pending_count >= limits.max_failures.into() {
             return Screening::TooManyChecks;
         }
-        self.pending_checks.insert_upload(upload.device, upload.id);
+        self.pending_checks.insert_upload(upload);
         Screening::Check
     }
 

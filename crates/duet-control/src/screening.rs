@@ -33,8 +33,8 @@ pub enum Screening {
 /// The uploads whose checks have been permitted, and whose outcomes no block has counted yet.
 #[derive(Clone, Default)]
 pub(crate) struct PendingChecks {
-    /// The ledger's epoch at each upload's last permit.
-    permit_epochs: BTreeMap<(DeviceId, UploadId), u64>,
+    /// The ledger's epoch at each upload's last permit, and the upload's base version.
+    permits: BTreeMap<(DeviceId, UploadId), (u64, Version)>,
     epoch: u64,
 }
 
@@ -42,21 +42,23 @@ impl PendingChecks {
     /// Drops the uploads whose segments can no longer enter a block in `epoch`.
     pub(crate) fn set_epoch(&mut self, epoch: u64) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            self.permit_epochs.retain(|_, permit_epoch| epoch < *permit_epoch + OPEN_EPOCH_COUNT);
+            self.permits.retain(|_, (permit_epoch, _)| epoch < *permit_epoch + OPEN_EPOCH_COUNT);
         }
     }
 
-    /// Returns the number of uploads of `device` other than `id`.
-    pub(crate) fn count_other_uploads(&self, device: DeviceId, id: UploadId) -> u32 {
+    /// Returns the other uploads of the device of `upload`.
+    pub(crate) fn list_other_uploads(&self, upload: &ScreenedUpload) -> impl Iterator<Item = ScreenedUpload> {
+        let device = upload.device;
         let keys = (device, UploadId([0; _]))..=(device, UploadId([u8::MAX; _]));
-        self.permit_epochs.range(keys).filter(|((_, other_id), _)| *other_id != id).count() as u32
+        let permits = self.permits.range(keys).filter(|((_, id), _)| *id != upload.id);
+        permits.map(|(&(device, id), &(_, base_version))| ScreenedUpload { id, device, base_version })
     }
 
-    pub(crate) fn insert_upload(&mut self, device: DeviceId, id: UploadId) {
-        self.permit_epochs.insert((device, id), self.epoch);
+    pub(crate) fn insert_upload(&mut self, upload: &ScreenedUpload) {
+        self.permits.insert((upload.device, upload.id), (self.epoch, upload.base_version));
     }
 
     pub(crate) fn remove_upload(&mut self, device: DeviceId, id: UploadId) {
-        self.permit_epochs.remove(&(device, id));
+        self.permits.remove(&(device, id));
     }
 }

@@ -180,6 +180,24 @@ fn a_pending_check_ends_with_its_block_or_with_its_segments_epochs() {
 }
 
 #[test]
+fn permits_of_expired_uploads_count_only_against_other_expired_uploads() {
+    use Screening::{Check, TooManyChecks};
+    let mut leader = Leader::new(Rule::BuiltIn);
+    let old_uploads = [(); 3].map(|()| leader.create_upload());
+    assert_eq!(old_uploads.each_ref().map(|upload| leader.screen_upload(upload)), [Check, Check, TooManyChecks]);
+    let epoch = leader.pair.get_chain().get_epoch();
+    for _ in 0..leader.pair.get_chain().get_parameters().max_staleness {
+        let new_upload = leader.create_upload();
+        assert_eq!(leader.screen_upload(&new_upload), TooManyChecks);
+        leader.complete_round();
+    }
+    assert_eq!(leader.pair.get_chain().get_epoch(), epoch);
+    assert_eq!(leader.screen_upload(&old_uploads[2]), TooManyChecks);
+    let new_uploads = [(); 3].map(|()| leader.create_upload());
+    assert_eq!(new_uploads.each_ref().map(|upload| leader.screen_upload(upload)), [Check, Check, TooManyChecks]);
+}
+
+#[test]
 fn uploads_that_the_helper_does_not_check_use_up_no_permit() {
     let mut leader = Leader::new(Rule::BuiltIn);
     for _ in 0..3 {
