@@ -52,5 +52,5 @@ The times are from a seal to its publication in the seeded simulation, with one 
 - The scheduler grew by about 300 lines, although two files of deadlines (127 lines) went. The guess that one table would be shorter was wrong: transfers and loads are new.
   The limits of 30 s and 60 s are gone, and a window of 4 s for rates and two thresholds in the workers are new.
 - If every card becomes slow within 4 s of fast transfers, a worker that serves more than the others can be cordoned once. That was so in 1 of 8 seeds.
-- Totals that cross to the other operator are not timed, and a shard is not built again while it has one copy.
+- Totals that cross to the other operator are not timed.
 - An idle worker can repeat a build that only waits for the other operator, after 8 s instead of 30 s.

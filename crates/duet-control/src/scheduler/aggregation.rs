@@ -168,7 +168,8 @@ impl Aggregation {
         if round.filter(|round| chain.get_batches().contains_key(round)).is_none_or(|round| {
             self.advance_passes(now, (round, &unbuilt_shards), (chain, storage), membership, copy_count)
         }) {
-            self.build.start_tasks(now, chain, (&unbuilt_shards, &self.passes.list_waiting_shards()), membership);
+            let pending_shards = &unbuilt_shards | &self.build.list_unstored_shards(storage, membership, copy_count);
+            self.build.start_tasks(now, chain, (&pending_shards, &self.passes.list_waiting_shards()), membership);
             self.timeline.record_phase(now, self.get_phase(&unbuilt_shards));
         } else {
             self.timeline.record_phase(now, Phase::Assignment);

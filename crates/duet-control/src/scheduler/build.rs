@@ -152,25 +152,40 @@ impl Build {
         (0..shard_count).filter(|index| !builds.contains_key(index)).collect()
     }
 
-    /// Starts each of `unbuilt_shards` unless it is in progress. One whose workers have all missed their leases also starts on
+    /// Returns the shards that have fewer than `copy_count` copies while a worker still runs their build. The only copy can be
+    /// behind a slow link, which delays its repair too, so the lease of a build covers its stores.
+    pub(super) fn list_unstored_shards(
+        &self,
+        storage: &Storage,
+        membership: &Membership,
+        copy_count: usize,
+    ) -> BTreeSet<u32> {
+        let stored_builds = self.choose_builds(storage, |blob| storage.count_copies(blob, membership) >= copy_count);
+        let running_shards = self.list_running_builds(membership).map(|(index, _)| index);
+        running_shards.filter(|index| !stored_builds.contains_key(index)).collect()
+    }
+
+    /// Returns the shard index and the worker of each build task that has the current inputs.
+    fn list_running_builds(&self, membership: &Membership) -> impl Iterator<Item = (u32, WorkerId)> {
+        let tasks = membership.workers.iter().flat_map(|(&id, worker)| worker.tasks.iter().map(move |task| (id, task)));
+        tasks.filter_map(|(id, task)| match *task {
+            Task::Build { index, .. } if *task == self.create_task(index) => Some((index, id)),
+            _ => None,
+        })
+    }
+
+    /// Starts each of `pending_shards` unless it is in progress. One whose workers have all missed their leases also starts on
     /// an idle worker. `waiting_shards` wait for a further pass, so they are not late.
     pub(super) fn start_tasks(
         &mut self,
         now: Duration,
         chain: &Chain,
-        (unbuilt_shards, waiting_shards): (&BTreeSet<u32>, &BTreeSet<u32>),
+        (pending_shards, waiting_shards): (&BTreeSet<u32>, &BTreeSet<u32>),
         membership: &mut Membership,
     ) {
         let mut running = BTreeMap::<u32, Vec<WorkerId>>::new();
-        for (&id, worker) in &membership.workers {
-            for task in &worker.tasks {
-                if let Task::Build { index, .. } = *task
-                    && unbuilt_shards.contains(&index)
-                    && *task == self.create_task(index)
-                {
-                    running.entry(index).or_default().push(id);
-                }
-            }
+        for (index, id) in self.list_running_builds(membership).filter(|(index, _)| pending_shards.contains(index)) {
+            running.entry(index).or_default().push(id);
         }
         let has_totals = !membership.leases.is_awaited(Work::Evaluation);
         let awaited = running.iter().filter(|(index, _)| has_totals && !waiting_shards.contains(index));
@@ -187,7 +202,7 @@ impl Build {
         let slot_count = shard_count.div_ceil(directory.members.len().max(1) as u32);
         let mut free_slots = BTreeMap::from_iter(idle_workers.map(|id| (id, slot_count)));
         let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
-        for &index in unbuilt_shards {
+        for &index in pending_shards {
             let workers = running.get(&index).map_or(&[][..], Vec::as_slice);
             let is_late = count_late_workers(&expired, workers, 1) == workers.len() && !waiting_shards.contains(&index);
             let (attempt, due_time) =

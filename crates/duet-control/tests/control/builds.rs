@@ -212,3 +212,18 @@ fn a_build_that_is_late_against_its_peers_also_runs_elsewhere() {
     let tasks = list_builds(&harness.run_for(SETTLING_MS));
     assert!(matches!(tasks[..], [(_, Task::Build { index: 1, .. })]), "{tasks:?}");
 }
+
+#[test]
+fn a_build_is_repeated_only_if_its_second_copy_is_late() {
+    for (copy_count, expected_count) in [(1, 1), (2, 0)] {
+        let (mut harness, builds) = start_builds();
+        store_build(&mut harness, 0, &builds[0]);
+        harness.report_event(1, AggregationEvent::Built(Box::new(builds[1].clone()), Verification::Checksum));
+        for number in [1, 0].into_iter().take(copy_count) {
+            harness.report_events(number, builds[1].blobs.iter().copied().map(Event::Stored).collect());
+        }
+        let tasks = list_builds(&harness.run_for(4 * SETTLING_MS));
+        assert_eq!(tasks.len(), expected_count, "copy_count={copy_count}: {tasks:?}");
+        assert!(tasks.iter().all(|(_, task)| matches!(task, Task::Build { index: 1, .. })), "{tasks:?}");
+    }
+}
