@@ -1,8 +1,12 @@
 //! Links that answer pings, and carry large messages slowly.
 
+use std::sync::{Arc, OnceLock};
+
 use duet_control::Fault;
+use duet_ledger::BlobId;
 use duet_protocol::Party;
-use duet_transport::Role;
+use duet_server::api::StoreBlob;
+use duet_transport::{Method, Role};
 
 use crate::network::Bottleneck;
 use crate::publication::{PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS};
@@ -28,6 +32,32 @@ fn a_worker_with_a_slow_network_card_delays_no_round() {
             scenario.cut_links(&[worker], &scenario.world.topology.nodes.clone());
         }
         scenario.run_for(60);
+        scenario.max_publication_delay.as_secs()
+    });
+}
+
+/// A builder's card drops to 0.16 Mbit/s while it has the only copy of a new shard. In the control it stays fast.
+#[test]
+fn a_shard_whose_only_copy_is_behind_a_slow_network_card_delays_no_round() {
+    assert_within_limit(PUBLICATION_DELAY, PUBLICATION_TIMEOUT_SECONDS, |directory, has_trigger| {
+        let link = CappedLink::new(if has_trigger { 20_000 } else { 125_000_000 });
+        let builder = Arc::new(OnceLock::<NodeId>::new());
+        let carrier_builder = builder.clone();
+        let mut scenario = Scenario::start_with_carrier(directory, Options::default(), move |endpoint, call| {
+            if get_time().as_secs() >= 10
+                && call.method_name == StoreBlob::NAME
+                && matches!(borsh::from_slice::<StoreBlob>(&call.request).unwrap().id, BlobId::Shard { .. })
+            {
+                carrier_builder.get_or_init(|| endpoint.source);
+            }
+            let side_index = carrier_builder.get().and_then(|worker| {
+                [endpoint.source == *worker, call.address == worker.get_address()].iter().position(|is_end| *is_end)
+            });
+            let is_remote = endpoint.source.get_address() != call.address;
+            link.send_call(endpoint, call, side_index.filter(|_| is_remote))
+        });
+        scenario.run_for(50);
+        assert!(builder.get().is_some(), "no worker stored a shard after 10 s");
         scenario.max_publication_delay.as_secs()
     });
 }
