@@ -26,3 +26,32 @@ and `duet check` passed on each. The Gaussian deviation was 14, to make the tota
 - The largest session sent 233 KB, because a refused phone left the worker that had its tree.
 
 That leaves the question of the full size: whether 33 workers for each operator, with one primary and sums over many workers, stay as busy. That is where 0.4.0 was 44% busy.
+
+## 33 workers for each operator
+
+Zen 5 this time, commit `61197847`, in the order Gaussian, 0.4.0, ranking. [docs/scaling.md](../docs/scaling.md) has the results. There was one run of each, not three in alternation, because each takes about 40 core-hours.
+
+| | Rounds, s | Idle: the leader's serving and evaluating workers | The helper's |
+|---|---|---|---|
+| 0.4.0 | 50, 64, 67, 55, 56, 54 | 32%, 44% | 51%, 43% |
+| Gaussian | 51, 50, 46, 37, 36, 36 | 11%, 18% | 32%, 20% |
+| Ranking | 56, 52, 47, 44, 42, 40 | 12%, 21% | 36%, 22% |
+
+The gain is 1.52 times, and nearly all of it is busier cores: a busy core published 24 updates a second in 0.4.0, and publishes 26 now. Halving the round therefore needs less work for each update. Fully busy workers would take 30 s.
+
+| Milliseconds for each Gaussian update | Leader | Helper |
+|---|---|---|
+| Evaluation | 9.6 | 10.3 |
+| Scans | 1.9 | 1.8 |
+| Other user time: TLS, hashing, copies, publication, and the overlay's process | 2.6 | 1.4 |
+| The kernel, mostly for the network | 5.1 | 4.3 |
+| Withheld by the hypervisor | 1.2 | 1.1 |
+
+- A third of the time is spent on moving bytes. The leader's 13 serving workers each move about 280 MB/s, and take 36% of their time in the kernel.
+- The ranking rule was expected to be the quicker one, through its 4-bit rows. Its evaluation took 11.6 and 12.0 ms, so the range check costs more than they save. Its rounds were still getting shorter at the end.
+- The load machines were 75% busy in the Gaussian run. A faster cluster needs more of them.
+- In the third round, 161 loads of a shard failed because the source had moved on to the next version, and 60 fetches were refused for an unknown version. Neither was traced.
+
+A last run reused the ranking deployment at 3,300 sessions a second, with another seed. That was meant only to give new devices, but the seed also draws the rows' popularity, so every popular row was suddenly new. Its widened pass took 14 s and
+was followed by a replicated pass of 23 s, probably for counts beyond 16 bits. A single new hit with a third of a round's phones has such a count too, and was not measured. A worker and the primary were killed during the second such publication, so the
+run does not show what those faults cost by themselves.
