@@ -48,7 +48,7 @@ The gain is 1.52 times, and nearly all of it is busier cores: a busy core publis
 | Withheld by the hypervisor | 1.2 | 1.1 |
 
 - A third of the time is spent on moving bytes. The leader's 13 serving workers each move about 280 MB/s, and take 36% of their time in the kernel.
-- The ranking rule was expected to be the quicker one, through its 4-bit rows. Its evaluation took 11.6 and 12.0 ms, so the range check costs more than they save. Its rounds were still getting shorter at the end.
+- The ranking rule was expected to be the quicker one, through its 4-bit rows. Its evaluation took 11.6 and 12.0 ms, so the range check probably costs more than they save. Its rounds were still getting shorter at the end.
 - The load machines were 75% busy in the Gaussian run. A faster cluster needs more of them.
 - In the third round, 161 loads of a shard failed because the source had moved on to the next version, and 60 fetches were refused for an unknown version. Neither was traced.
 
