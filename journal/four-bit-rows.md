@@ -13,7 +13,7 @@ One AES block took 0.85 ns at either vector width. The counts include the tree's
 |---|---|---|---|---|
 | 4 | 43 | 3.7 | 4.5 | 7.2 |
 | 8 | 61 | 5.2 | 6.3 | 10.3 |
-| 16 | 99 | 8.4 | 10.0 | 15.1 |
+| 16 | 95 | 8.1 | 10.0 | 15.1 |
 | 32 | 177 | 15.0 | 20.9 | 32.8 |
 
 A row of 8 bits also has about 50 other vector operations with AVX-512, and a processor has two ports for them and the rounds. So Gaussian values, which need 8 bits, have no gain left in this construction.
