@@ -22,4 +22,5 @@ CPU for 100 s. There 74 and 782 phones failed before the fix, and 148 and 755 wi
 each refusal, when the cluster can least afford it. So the phone now carries the time in a ticket, under a key that the operator's workers share, and the table is gone.
 The price is that a worker cannot tell a used ticket: a modified client keeps its priority for 20 minutes. It gains at most 2 s of backlog, within its four requests at a worker.
 
-**Tests.** `a_refused_device_gets_memory_that_later_ones_do_not` for the memory, and `a_refused_device_has_priority_at_every_worker` for the backlog.
+**Tests.** `a_refused_device_is_admitted_before_later_ones` for the memory, and `a_refused_device_has_priority_at_every_worker` for the backlog.
+The change to tickets removed three tests of the table, which a review by a language model found. They now test tickets, and two of their cases are [expected failures](../KNOWN_ISSUES.md#other-promises).

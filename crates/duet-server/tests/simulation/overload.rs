@@ -1,9 +1,11 @@
 //! Goodput and repeated work under overload, which virtual time makes independent of the machine.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use duet_control::aggregation::PassKind;
 use duet_protocol::http::{ErrorCode, FETCH_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
 use duet_protocol::token::issue_token;
@@ -15,10 +17,10 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::disk::DiskMode;
-use crate::endpoint::Message;
+use crate::endpoint::{Endpoint, Message, Response};
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
 use crate::system::{START_UNIX_SECONDS, get_time};
-use crate::topology::NodeId;
+use crate::topology::{NodeId, Topology};
 use crate::updates::UpdateKind;
 
 /// Slow passes limit the rate of rounds. The control's phones already exceed it, and the trigger has five times as many.
@@ -84,76 +86,152 @@ fn hedged_calls_do_not_multiply_the_writes_of_saturated_disks() {
     });
 }
 
-/// Relays hang twice. The second time, uploads fill two windows of another worker, so the backlog is the duration of the hang. A fetch
-/// that is admitted fails for its empty body.
+/// Sends the requests of any device, without the SDK's retries.
+struct DeviceClient {
+    endpoint: Endpoint,
+    topology: Arc<Topology>,
+    key: SigningKey,
+    workers: Vec<NodeId>,
+}
+
+impl DeviceClient {
+    /// Runs `script` on a node of `scenario`, and returns its result after `duration_seconds`.
+    fn run_script<F>(scenario: &mut Scenario, duration_seconds: u64, script: impl FnOnce(Self) -> F) -> u64
+    where
+        F: Future<Output = u64> + Send + 'static,
+    {
+        let id = NodeId::new(Party::Leader, Role::Admin, 0);
+        let client = Self {
+            endpoint: scenario.world.network.create_endpoint(id),
+            topology: scenario.world.topology.clone(),
+            key: SigningKey::from_seed(&Secret([1; 32])),
+            workers: scenario.list_workers(Party::Leader),
+        };
+        let task = scenario.world.nodes[&id].process.as_ref().unwrap().runtime.spawn(script(client));
+        scenario.run_for(duration_seconds);
+        task.now_or_never().expect("the fetches are answered").unwrap()
+    }
+
+    fn send_request(
+        &self,
+        worker_index: usize,
+        device_index: usize,
+        path: &str,
+        body: Option<Bytes>,
+        refusal_ticket: Option<String>,
+    ) -> impl Future<Output = Response> + use<> {
+        let (subject, expiry) = (device_index.to_string(), START_UNIX_SECONDS + 86_400);
+        let issue = |issuer| issue_token(issuer, &subject, &self.key.get_public_key(), expiry);
+        let [leader_token, helper_token] = self.topology.token_issuers.each_ref().map(issue);
+        let (address, token) = (self.workers[worker_index].get_address(), join_tokens(&leader_token, &helper_token));
+        self.endpoint.send(Message::Http { address, path: path.to_owned(), token, refusal_ticket, body })
+    }
+
+    async fn seal_upload(&self) -> Bytes {
+        let service = self.send_request(0, 0, SERVICE_PATH, None, None).await.unwrap();
+        let keys = serde_json::from_slice::<ServiceInfo>(&service).unwrap().sealing_keys;
+        let deployment = &self.topology.deployment;
+        let (shares, _) = duet_dpf::generate_update(deployment.get_catalog(), &[], &mut rand::rng()).unwrap();
+        let upload = Request::seal_upload(deployment, &keys, &self.key, Version(0), &shares, &mut rand::rng());
+        upload.unwrap().as_bytes().clone()
+    }
+
+    fn start_uploads(&self, worker_index: usize, device_indexes: impl IntoIterator<Item = usize>, upload: &Bytes) {
+        for device_index in device_indexes {
+            tokio::spawn(self.send_request(worker_index, device_index, UPLOAD_PATH, Some(upload.clone()), None));
+        }
+    }
+
+    /// A fetch that is admitted fails for its empty body.
+    async fn send_empty_fetch(&self, worker_index: usize, device_index: usize, ticket: Option<String>) -> Problem {
+        let response = self.send_request(worker_index, device_index, FETCH_PATH, Some(Bytes::new()), ticket).await;
+        let Err(RpcError::Failed(problem)) = response else { panic!("an empty fetch got {response:?}") };
+        serde_json::from_str(&problem).unwrap()
+    }
+
+    /// Returns the ticket if the fetch is refused for overload.
+    async fn send_fetch(&self, worker_index: usize, device_index: usize, ticket: Option<String>) -> Option<String> {
+        let Problem { code, refusal_ticket, .. } = self.send_empty_fetch(worker_index, device_index, ticket).await;
+        assert_eq!(code == ErrorCode::Overloaded, refusal_ticket.is_some(), "{code:?}, {refusal_ticket:?}");
+        refusal_ticket
+    }
+
+    /// Needs [`start_with_hanging_relays`]. If `is_overloaded`, worker 0 refuses device 0, whose ticket this returns 40 s later.
+    /// Uploads then fill two windows of worker 1, so its backlog is the duration of the second hang, which needs a priority.
+    async fn create_two_backlogs(&self, is_overloaded: bool) -> Option<String> {
+        let upload = self.seal_upload().await;
+        let list_devices = |upload_count| (2..).take(if is_overloaded { upload_count } else { 1 });
+        self.start_uploads(0, list_devices(200), &upload);
+        sleep(Duration::from_secs(1)).await;
+        let ticket = self.send_fetch(0, 0, None).await;
+        assert_eq!(ticket.is_some(), is_overloaded);
+        sleep(Duration::from_millis(36_400)).await;
+        self.start_uploads(1, list_devices(8), &upload);
+        sleep(Duration::from_millis(3600)).await;
+        ticket
+    }
+
+    /// Sends a fetch while four uploads are in progress, and counts the tickets in its response.
+    async fn count_fifth_request_tickets(self, is_same_device: bool) -> u64 {
+        let device_index = 1000;
+        let device_indexes = if is_same_device { [device_index; 4] } else { [1001, 1002, 1003, 1004] };
+        self.start_uploads(0, device_indexes, &self.seal_upload().await);
+        sleep(Duration::from_millis(500)).await;
+        let problem = self.send_empty_fetch(0, device_index, None).await;
+        assert_eq!(problem.detail.contains("already has 4 requests in progress"), is_same_device, "{problem:?}");
+        u64::from(problem.refusal_ticket.is_some())
+    }
+}
+
+/// Returns a scenario without phones at 10 s. Its relays hang until 11.5 s, and again from 40 s.
+fn start_with_hanging_relays(directory: &Path) -> Scenario {
+    let options = Options { phone_count: 0, ..Options::default() };
+    let mut scenario = Scenario::start_with_carrier(directory, options, |endpoint, call| {
+        match call.method_name == RelaySegment::NAME {
+            true if get_time().as_secs() >= 40 => std::future::pending().boxed(),
+            true => sleep(Duration::from_millis(11_500).saturating_sub(get_time()))
+                .map(|()| Err(RpcError::Failed("injected failure".into())))
+                .boxed(),
+            false => endpoint.send(Message::Rpc(call)).boxed(),
+        }
+    });
+    scenario.run_for(10);
+    scenario
+}
+
 #[test]
 fn a_refused_device_has_priority_at_every_worker() {
     assert_within_limit("refusals after a wait of 40 s", 0, |directory, has_trigger| {
-        let options = Options { phone_count: 0, ..Options::default() };
-        let mut scenario = Scenario::start_with_carrier(directory, options, |endpoint, call| {
-            match call.method_name == RelaySegment::NAME {
-                true if get_time().as_secs() >= 40 => std::future::pending().boxed(),
-                true => sleep(Duration::from_millis(11_500).saturating_sub(get_time()))
-                    .map(|()| Err(RpcError::Failed("injected failure".into())))
-                    .boxed(),
-                false => endpoint.send(Message::Rpc(call)).boxed(),
-            }
-        });
-        scenario.run_for(10);
-        let (id, topology) = (NodeId::new(Party::Leader, Role::Admin, 0), scenario.world.topology.clone());
-        let endpoint = scenario.world.network.create_endpoint(id);
-        let workers = scenario.list_workers(Party::Leader);
-        let task = scenario.world.nodes[&id].process.as_ref().unwrap().runtime.spawn(async move {
-            let key = SigningKey::from_seed(&Secret([1; 32]));
-            let send_request = |worker: NodeId, device_index: usize, path: &str, body, refusal_ticket| {
-                let (subject, expiry) = (device_index.to_string(), START_UNIX_SECONDS + 86_400);
-                let issue = |issuer| issue_token(issuer, &subject, &key.get_public_key(), expiry);
-                let [leader_token, helper_token] = topology.token_issuers.each_ref().map(issue);
-                let token = join_tokens(&leader_token, &helper_token);
-                endpoint.send(Message::Http {
-                    address: worker.get_address(),
-                    path: path.to_owned(),
-                    token,
-                    refusal_ticket,
-                    body,
-                })
-            };
-            let service = send_request(workers[0], 0, SERVICE_PATH, None, None).await.unwrap();
-            let keys = serde_json::from_slice::<ServiceInfo>(&service).unwrap().sealing_keys;
-            let deployment = &topology.deployment;
-            let (shares, _) = duet_dpf::generate_update(deployment.get_catalog(), &[], &mut rand::rng()).unwrap();
-            let upload = Request::seal_upload(deployment, &keys, &key, Version(0), &shares, &mut rand::rng()).unwrap();
-            let start_uploads = |worker, upload_count| {
-                for device_index in (2..).take(if has_trigger { upload_count } else { 1 }) {
-                    tokio::spawn(send_request(
-                        worker,
-                        device_index,
-                        UPLOAD_PATH,
-                        Some(upload.as_bytes().clone()),
-                        None,
-                    ));
-                }
-            };
-            // Returns the ticket of a refusal.
-            let send_fetch = async |worker, device_index, ticket| {
-                let response = send_request(worker, device_index, FETCH_PATH, Some(Default::default()), ticket).await;
-                let Err(RpcError::Failed(problem)) = response else { panic!("an empty fetch got {response:?}") };
-                let Problem { code, refusal_ticket, .. } = serde_json::from_str(&problem).unwrap();
-                assert_eq!(code == ErrorCode::Overloaded, refusal_ticket.is_some(), "{problem}");
-                refusal_ticket
-            };
-            start_uploads(workers[0], 200);
-            sleep(Duration::from_secs(1)).await;
-            let ticket = send_fetch(workers[0], 0, None).await;
-            assert_eq!(ticket.is_some(), has_trigger);
-            sleep(Duration::from_millis(36_400)).await;
-            start_uploads(workers[1], 8);
-            sleep(Duration::from_millis(3600)).await;
-            assert_eq!(send_fetch(workers[1], 1, ticket.clone()).await.is_some(), has_trigger);
-            u64::from(send_fetch(workers[1], 0, ticket).await.is_some())
-        });
-        scenario.run_for(45);
-        task.now_or_never().expect("the fetches are answered").unwrap()
+        DeviceClient::run_script(&mut start_with_hanging_relays(directory), 45, async move |client| {
+            let ticket = client.create_two_backlogs(has_trigger).await;
+            assert_eq!(client.send_fetch(1, 1, ticket.clone()).await.is_some(), has_trigger);
+            u64::from(client.send_fetch(1, 0, ticket).await.is_some())
+        })
+    });
+}
+
+/// Only a ticket gives priority. The control's uploads are those of four devices.
+#[test]
+fn a_device_gains_no_priority_by_exceeding_its_own_limit() {
+    assert_within_limit("tickets for exceeding the device's limit", 0, |directory, has_trigger| {
+        DeviceClient::run_script(&mut start_with_hanging_relays(directory), 5, |client| {
+            client.count_fifth_request_tickets(has_trigger)
+        })
+    });
+}
+
+/// A ticket with the same time has the same priority. The backlog of worker 0 refuses a retry after 300 ms, in the next second.
+#[test]
+fn a_wait_continues_if_its_retry_is_refused_too() {
+    assert_within_limit("retries whose wait has restarted", 0, |directory, has_trigger| {
+        DeviceClient::run_script(&mut start_with_hanging_relays(directory), 5, async move |client| {
+            client.start_uploads(0, (2..).take(if has_trigger { 200 } else { 1 }), &client.seal_upload().await);
+            sleep(Duration::from_millis(900)).await;
+            let ticket = client.send_fetch(0, 0, None).await;
+            sleep(Duration::from_millis(300)).await;
+            assert_eq!(client.send_fetch(0, 0, None).await != ticket, has_trigger, "only a later ticket differs");
+            u64::from(client.send_fetch(0, 0, ticket.clone()).await != ticket)
+        })
     });
 }
 
@@ -175,4 +253,41 @@ fn a_saturated_link_between_the_operators_carries_no_abandoned_relays() {
         let (relay_count, answer_count) = *counts.lock();
         100 * relay_count / answer_count.max(1)
     });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The control's second fetch has no ticket, and the backlog refuses it.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "fetches admitted with a used ticket: 1")]
+    fn a_wait_benefits_only_one_request() {
+        assert_within_limit("fetches admitted with a used ticket", 0, |directory, has_trigger| {
+            DeviceClient::run_script(&mut start_with_hanging_relays(directory), 45, async move |client| {
+                let ticket = client.create_two_backlogs(true).await;
+                assert_eq!(client.send_fetch(1, 0, ticket.clone()).await, None);
+                u64::from(client.send_fetch(1, 0, ticket.filter(|_| has_trigger)).await.is_none())
+            })
+        });
+    }
+
+    /// With the trigger, phones fill the rounds behind a slow pass, and the device's uploads wait for a free round.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "tickets for exceeding the device's limit: 1")]
+    fn a_device_gains_no_priority_by_exceeding_its_own_limit_while_the_rounds_are_full() {
+        assert_within_limit("tickets for exceeding the device's limit", 0, |directory, has_trigger| {
+            let mut scenario = if has_trigger {
+                let pass_duration = Duration::from_secs(20);
+                let options = Options { phone_count: 60, round_size: 5, pass_duration, ..Options::default() };
+                let mut scenario = Scenario::start(directory, options);
+                scenario.run_for(30);
+                scenario
+            } else {
+                start_with_hanging_relays(directory)
+            };
+            DeviceClient::run_script(&mut scenario, 5, |client| client.count_fifth_request_tickets(true))
+        });
+    }
 }

@@ -206,6 +206,37 @@ mod tests {
         assert!(admit(0, 0.0).is_none() && admit(0, 0.5).is_some());
     }
 
+    /// One request ends in each second, and a new device asks just before the one that was refused first.
+    /// Returns whether that device is admitted within 120 s.
+    fn is_admitted_during_churn(sends_ticket: bool) -> bool {
+        let admission = AdmissionControl::default();
+        let admit = |byte, priority| {
+            admission.admit_request(DeviceId([byte; 16]), None, Limits::MAX.body_bytes / 16, priority).ok()
+        };
+        let create_issuer = |unix_seconds| TicketIssuer {
+            key: duet_protocol::Secret([0; 32]),
+            device: DeviceId([0; 16]),
+            unix_time: Duration::from_secs(unix_seconds),
+        };
+        let mut permits = Vec::from_iter((1..100).map_while(|byte| admit(byte, 0.0)));
+        assert!(admit(0, 0.0).is_none());
+        let mut ticket = create_issuer(1000).issue_ticket(None);
+        (100..220).zip(1001..).any(|(byte, unix_seconds)| {
+            permits.pop().expect("a request is in progress");
+            permits.extend(admit(byte, 0.0));
+            let (issuer, sent_ticket) = (create_issuer(unix_seconds), sends_ticket.then_some(ticket.as_str()));
+            let is_admitted = admit(0, issuer.compute_priority(sent_ticket)).is_some();
+            ticket = issuer.issue_ticket(sent_ticket);
+            is_admitted
+        })
+    }
+
+    #[test]
+    fn a_refused_device_is_admitted_before_later_ones() {
+        assert!(is_admitted_during_churn(true), "later devices were admitted for 120 s, and the first was not");
+        assert!(!is_admitted_during_churn(false), "the workload does not starve a device that sends no ticket");
+    }
+
     #[test]
     fn a_response_counts_against_the_budget_until_its_last_part_is_dropped() {
         let admission = AdmissionControl::default();
