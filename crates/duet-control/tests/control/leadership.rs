@@ -1,6 +1,7 @@
 //! Two operators' coordinators exchange their measurements over links that are broken at random.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use duet_control::{Fitness, Impairment, Leadership, TIMING, WorkerCondition, compute_check_in_interval};
@@ -233,8 +234,7 @@ fn leadership_settles_under_any_lasting_faults() {
 }
 
 /// The follower always reaches all workers, and the primary none, as if the fault followed the leadership.
-#[test]
-fn each_further_handover_for_workers_waits_twice_as_long() {
+fn list_repeated_handover_times() -> Vec<Duration> {
     let mut view = Leadership::new(Party::Leader, "primary".into(), COPY_COUNT);
     let follower = Fitness { is_eligible: true, has_enough_workers: true, ..Fitness::default() };
     let is_handover_due = |&now: &Duration| {
@@ -242,8 +242,81 @@ fn each_further_handover_for_workers_waits_twice_as_long() {
         view.handle_tick(now, 0, Duration::ZERO, true);
         view.poll_handover(now, true).is_some()
     };
-    let times = (1..600).map(|tick| TIMING.tick_interval * tick).filter(is_handover_due);
-    assert_eq!(Vec::from_iter(times.map(|time| time.as_secs())), [1, 3, 7, 15, 31]);
+    (1..600).map(|tick| TIMING.tick_interval * tick).filter(is_handover_due).collect()
+}
+
+#[test]
+fn each_further_handover_for_workers_waits_twice_as_long() {
+    assert_eq!(Vec::from_iter(list_repeated_handover_times().iter().map(Duration::as_secs)), [1, 3, 7, 15, 31]);
+}
+
+/// A check-in that a worker attempts at each tick, with each of two coordinators.
+struct CheckIn {
+    time: Duration,
+    worker_index: usize,
+    coordinator_index: usize,
+    primary_index: usize,
+}
+
+/// Returns the seconds of all handovers in 30 s. Coordinator 0 is the first primary, and 1 has `follower_latency`.
+fn list_handover_seconds(follower_latency: Duration, is_answered: impl Fn(CheckIn) -> bool) -> Vec<u64> {
+    let mut views = [0, 1].map(|index| Leadership::new(Party::Leader, index.to_string(), COPY_COUNT));
+    let (mut primary_index, mut handover_seconds) = (0, Vec::new());
+    for time in (1..300).map(|tick| TIMING.tick_interval * tick) {
+        for (coordinator_index, write_latency) in [Duration::ZERO, follower_latency].into_iter().enumerate() {
+            let other_index = 1 - coordinator_index;
+            let (other_fitness, view) = (views[other_index].get_fitness(), &mut views[coordinator_index]);
+            (0..WORKER_COUNT)
+                .filter(|&worker_index| is_answered(CheckIn { time, worker_index, coordinator_index, primary_index }))
+                .for_each(|worker_index| view.handle_worker_contact(time, worker_index.to_string(), USABLE));
+            view.handle_fitness(time, other_index.to_string(), other_fitness);
+            view.handle_tick(time, 0, write_latency, true);
+            if view.poll_handover(time, coordinator_index == primary_index).is_some() {
+                primary_index = other_index;
+                handover_seconds.push(time.as_secs());
+            }
+        }
+    }
+    handover_seconds
+}
+
+#[test]
+fn a_primary_stays_while_it_answers_each_worker_once_a_second() {
+    let list_seconds = |answered_count: usize, offset_ms: u32| {
+        list_handover_seconds(Duration::ZERO, |CheckIn { time, worker_index, coordinator_index, .. }| {
+            let is_due = time.subsec_millis() == offset_ms * worker_index as u32;
+            coordinator_index == 1 || (worker_index < answered_count && is_due)
+        })
+    };
+    for offset_ms in [0, 100, 300] {
+        for (answered_count, expected) in [(4, &[][..]), (3, &[]), (2, &[1]), (0, &[1])] {
+            let seconds = list_seconds(answered_count, offset_ms);
+            assert_eq!(seconds, expected, "answered_count={answered_count} offset_ms={offset_ms}");
+        }
+    }
+}
+
+#[test]
+fn blocked_check_ins_cause_no_handover_to_a_follower_with_a_slow_disk() {
+    let is_answered = |check_in: CheckIn| check_in.coordinator_index == 1;
+    assert_eq!(list_handover_seconds(Duration::ZERO, is_answered), [1]);
+    assert_eq!(list_handover_seconds(SLOW_DISK, is_answered), [0; 0]);
+}
+
+/// Coordinator 0 drops the full-size packets of the first half of the workers, and coordinator 1 those of
+/// `blocked_at_follower`. A worker that the primary blocks has no session, so its check-ins are padded.
+fn list_handover_seconds_with_padding(blocked_at_follower: Range<usize>) -> Vec<u64> {
+    let blocked_workers = [0..WORKER_COUNT / 2, blocked_at_follower];
+    list_handover_seconds(Duration::ZERO, |check_in| {
+        let is_blocked_at = |index: usize| blocked_workers[index].contains(&check_in.worker_index);
+        !(is_blocked_at(check_in.primary_index) && is_blocked_at(check_in.coordinator_index))
+    })
+}
+
+#[test]
+fn blocked_registrations_cause_one_handover_unless_the_follower_blocks_the_same_workers() {
+    assert_eq!(list_handover_seconds_with_padding(0..0), [1]);
+    assert_eq!(list_handover_seconds_with_padding(0..WORKER_COUNT / 2), [0; 0]);
 }
 
 /// Returns whether a primary that lacks one of the only two usable workers hands over within a minute.
@@ -271,5 +344,38 @@ fn has_handover(worker_count: u32) -> bool {
 fn the_primary_of_a_large_operator_hands_over_if_it_lacks_a_needed_worker() {
     for worker_count in [50, 300] {
         assert!(has_handover(worker_count), "no handover with {worker_count} workers");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The padded check-ins to a busy primary time out. Each worker's are answered once it has registered.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "handovers while workers register")]
+    fn a_primary_stays_while_one_worker_registers_each_second() {
+        let seconds = list_handover_seconds(Duration::ZERO, |check_in| {
+            check_in.coordinator_index == 1 || check_in.time.as_secs() > check_in.worker_index as u64
+        });
+        assert!(seconds.is_empty(), "handovers while workers register, at seconds {seconds:?}");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the handover was reversed")]
+    fn blocked_registrations_cause_no_handover_that_is_reversed() {
+        let seconds = list_handover_seconds_with_padding(WORKER_COUNT / 2..WORKER_COUNT);
+        assert!(seconds.len() <= 1, "the handover was reversed: handovers at seconds {seconds:?}");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "is below session_call_timeout")]
+    fn a_repeated_handover_for_blocked_registrations_waits_for_their_timeout() {
+        for times in list_repeated_handover_times().windows(2) {
+            let delay = times[1] - times[0];
+            assert!(delay >= TIMING.session_call_timeout, "the delay of {delay:?} is below session_call_timeout");
+        }
     }
 }
