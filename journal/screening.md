@@ -17,8 +17,9 @@ to confirm, so the response time still showed it ([finding 4](range-check-review
 There is one call for each segment, which gateways batch like submissions. It reads the primary's memory and needs no quorum, because the block applies the limits again.
 It adds one round trip within the leader to an ack. Behind a gateway it also adds half a batch interval on average, which is 33 ms with 33 workers.
 
-The same answer says whether the upload is already listed. Such a retry is now acked by its ID, and is neither stored, relayed nor evaluated. Those acks at first
-counted as successes, which hid an outage of all relays from the status. Two tests of the seeded simulation showed it, and now only the ack of a stored segment counts.
+The same answer says whether the upload is already listed. Such a retry needs no permit. It was at first acked by its ID, without being stored, relayed or evaluated, for an estimated 2% of the CPU time.
+That was withdrawn. The acks were true, but the fault campaign recorded five of them while every disk of the helper's workers was failing, and no attempt inside an outage may be acked. Only storing the upload again
+shows an outage that no primary has detected yet.
 
 The permit of an upload that the helper could not open at first stayed for 30 s, because no receipt names such an upload. One seed in 173 showed its device blocked. The worker now returns it.
 

@@ -22,7 +22,7 @@ pub struct ScreenedUpload {
 pub enum Screening {
     /// It is stored, checked and submitted.
     Check,
-    /// It is in a round, so its ID suffices for its ack.
+    /// It is in a round, so it has passed its checks, and repeats them without a permit.
     Listed,
     /// Its device has reached a limit.
     DeviceLimit,

@@ -403,7 +403,7 @@ async fn a_device_is_deferred_at_its_limits_through_a_failover_and_a_restart_unt
 
 /// A check that does not run cannot show in the response time.
 #[tokio::test(flavor = "multi_thread")]
-async fn neither_the_upload_of_a_deferred_device_nor_a_listed_one_is_checked() {
+async fn the_upload_of_a_deferred_device_is_not_checked() {
     let cluster = start_cluster(|_| {}).await;
     let listed = seal_rows(&cluster, &cluster.create_device(), 0, create_honest_rows()).await;
     assert_eq!(cluster.send_upload(&listed).await, Round(0));
@@ -421,6 +421,6 @@ async fn neither_the_upload_of_a_deferred_device_nor_a_listed_one_is_checked() {
     assert!(expected.iter().all(|(key_count, failure_count)| *key_count >= 3 && *failure_count >= 2), "{expected:?}");
     assert_deferred(&cluster, &seal_forgery().await).await;
     assert_deferred(&cluster, &seal_rows(&cluster, &device, 0, create_honest_rows()).await).await;
-    assert_eq!(cluster.send_upload(&listed).await, Round(0));
     assert_eq!(join_all(PARTIES.map(count_checks)).await, expected);
+    assert_eq!(cluster.send_upload(&listed).await, Round(0));
 }

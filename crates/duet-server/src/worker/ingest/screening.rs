@@ -3,12 +3,10 @@
 //! A failed range check takes longer to answer than a passed one. So an upload is checked only while its failure would count
 //! against its device's limit, and the response time of a deferred device does not depend on its values.
 
-use std::sync::Arc;
-
 use duet_control::{ScreenedUpload, Screening, TIMING};
 use duet_ledger::Decline;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{DeviceId, OutcomeQuery, Request};
+use duet_protocol::{DeviceId, Request};
 
 use super::Ingest;
 use super::ack::create_decline_failure;
@@ -20,15 +18,15 @@ use crate::worker::keyring::OpenedUpload;
 impl Ingest {
     /// Returns those of `jobs` and of their `uploads` that may be checked, and responds to the other jobs.
     pub(super) async fn screen_uploads(
-        self: &Arc<Self>,
+        &self,
         jobs: Vec<Job>,
         uploads: Vec<OpenedUpload>,
     ) -> (Vec<Job>, Vec<OpenedUpload>) {
         let screenings = self.request_screenings(&uploads).await;
         let select_job = |(index, (job, upload)): (usize, (Job, OpenedUpload))| {
             match screenings.as_ref().map(|screenings| screenings[index]) {
-                Ok(Screening::Check) => return Some((job, upload)),
-                Ok(Screening::Listed) => _ = tokio::spawn(self.clone().answer_listed_upload(job)),
+                // The retry of a listed upload is stored again, because only that shows that no outage is in progress.
+                Ok(Screening::Check | Screening::Listed) => return Some((job, upload)),
                 Ok(Screening::DeviceLimit) => {
                     job.respond(Err(create_decline_failure(Decline::DeviceLimit, upload.request.get_header().version)));
                 }
@@ -67,21 +65,6 @@ impl Ingest {
             return Err(Failure::new(ErrorCode::Unavailable, detail));
         }
         Ok(screenings)
-    }
-
-    async fn answer_listed_upload(self: Arc<Self>, job: Job) {
-        let answer = async {
-            let query = OutcomeQuery::from_request(job.request.get_upload_id(), job.request.as_bytes())?;
-            match self.handle_outcome_query(query, job.token.clone()).await {
-                // The screening needs no quorum, so it may have come from another copy of the ledger.
-                Err(failure) if failure.code == ErrorCode::Expired => {
-                    Err(Failure::new(ErrorCode::Unavailable, "the ledger changed while the upload was looked up"))
-                }
-                result => result.map(|ack| ack.encode()),
-            }
-        };
-        let response = answer.await;
-        job.respond(response);
     }
 }
 
