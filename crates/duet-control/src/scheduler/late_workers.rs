@@ -47,6 +47,14 @@ impl Scheduler {
         self.enforce_load_leases(now, chain);
         for (id, work) in std::mem::take(&mut self.membership.leases.misses) {
             self.add_notice(id, Notice::MissedLease(work));
+            // A build may have waited for the other operator, so it can be the first delay of two, but never the second.
+            if work == Work::Build {
+                let version = chain.get_next_version();
+                let earlier = self.late_workers.delayed_versions.entry(id).or_insert(version);
+                if earlier.0 + 1 < version.0 {
+                    *earlier = version;
+                }
+            }
         }
     }
 
