@@ -81,6 +81,7 @@ fn measure_scans(chain: &Chain, policy: &Policy) {
             cordon: None,
             cordon_period: None,
             role: Default::default(),
+            range: Default::default(),
             load,
             blobs,
             accumulators: Vec::new(),

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::hash_bytes;
 use serde::Serialize;
 
-use crate::Fault;
+use crate::{Fault, RangeId};
 
 /// A short name for a worker: the hash of its address. A worker's disk holds only self-verifying blobs, so nothing
 /// depends on which process or disk is behind the address.
@@ -121,6 +121,8 @@ pub struct Member {
     pub state: WorkerState,
     /// Which work it gets.
     pub role: WorkerRole,
+    /// The rows for which it does that work. All members of a directory have the same number of ranges.
+    pub range: RangeId,
     /// Whether its disk has room for more uploads.
     pub has_space: bool,
     /// See [`WorkerLoad::is_out_of_space`](crate::WorkerLoad::is_out_of_space).
@@ -174,6 +176,16 @@ impl WorkerDirectory {
     /// Returns whether the member `id` has been told to take no new work.
     pub fn is_inactive(&self, id: WorkerId) -> bool {
         self.get_member(id).is_some_and(|member| !member.is_active())
+    }
+
+    /// Returns the operator's number of ranges.
+    pub fn get_range_count(&self) -> u16 {
+        self.members.first().map_or(1, |member| member.range.count)
+    }
+
+    /// Returns the operator's ranges.
+    pub fn list_ranges(&self) -> impl Iterator<Item = RangeId> + Clone + use<> {
+        RangeId::list_all(self.get_range_count())
     }
 
     /// Returns the members that take new work.

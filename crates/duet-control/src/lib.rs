@@ -21,6 +21,7 @@ mod messages;
 mod outcomes;
 mod pacing;
 mod phone_faults;
+mod range;
 mod release;
 mod scheduler;
 mod screening;
@@ -47,6 +48,7 @@ pub use messages::{
 pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;
 pub use phone_faults::PhoneFault;
+pub use range::RangeId;
 pub use release::Release;
 pub use scheduler::{AddressInUse, Conditions, Notice, Progress, Scheduler, Timeline, UnknownSession, WorkerStatus};
 pub use screening::{ScreenedUpload, Screening};

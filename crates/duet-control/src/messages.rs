@@ -14,7 +14,7 @@ use duet_protocol::{Digest, MutableParameters, Round, SealingKeys, SignedVersion
 use serde::Serialize;
 
 use crate::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, FurtherPass, ReducePlan};
-use crate::{CordonPeriod, Fault, KeyWindow, Release, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
+use crate::{CordonPeriod, Fault, KeyWindow, RangeId, Release, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole};
 
 /// A worker's whole state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,8 @@ pub struct Registration {
     pub cordon_period: Option<CordonPeriod>,
     /// The role that an earlier primary has given it.
     pub role: WorkerRole,
+    /// The range that an earlier primary has given it.
+    pub range: RangeId,
     /// The worker's current load.
     pub load: WorkerLoad,
     /// Everything on the worker's disk.

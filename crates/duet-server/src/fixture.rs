@@ -21,6 +21,7 @@ pub(crate) fn create_directory(worker_count: usize) -> WorkerDirectory {
             weight: Member::MEDIAN_WEIGHT,
             state: Default::default(),
             role: Default::default(),
+            range: Default::default(),
             has_space: true,
             is_out_of_space: false,
         }

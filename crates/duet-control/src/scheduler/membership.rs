@@ -10,8 +10,8 @@ use duet_protocol::{Round, Version};
 
 use super::leases::Leases;
 use crate::{
-    Fault, Member, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo, WorkerLoad,
-    WorkerRole, WorkerState,
+    Fault, Member, RangeId, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo,
+    WorkerLoad, WorkerRole, WorkerState,
 };
 
 const MEDIAN_WEIGHT: u32 = Member::MEDIAN_WEIGHT;
@@ -31,6 +31,7 @@ pub(super) struct Worker {
     pub(super) is_draining: bool,
     pub(super) state: WorkerState,
     pub(super) role: WorkerRole,
+    pub(super) range: RangeId,
     /// Its weight in the serving role, in which it has no rate of evaluation.
     pub(super) serving_weight: u32,
     /// The highest rate of evaluation that it has reported since it last had none.
@@ -63,6 +64,7 @@ impl Worker {
             is_draining: false,
             state: WorkerState::Active,
             role: registration.role,
+            range: registration.range,
             serving_weight: MEDIAN_WEIGHT,
             peak_rate: 0,
             deferred_fault: None,
@@ -231,6 +233,7 @@ impl Membership {
                 weight,
                 state: worker.state,
                 role: worker.role,
+                range: worker.range,
                 has_space: worker.load.has_space,
                 is_out_of_space: worker.load.is_out_of_space,
             }

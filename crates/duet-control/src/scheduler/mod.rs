@@ -188,7 +188,7 @@ impl Scheduler {
         let mut worker = Worker::new(now, &registration, self.membership.broadcasts.clone());
         if let Some(earlier) = self.remove_worker(now, id) {
             (worker.is_draining, worker.state) = (earlier.is_draining, earlier.state);
-            (worker.deferred_fault, worker.role) = (earlier.deferred_fault, earlier.role);
+            (worker.deferred_fault, worker.role, worker.range) = (earlier.deferred_fault, earlier.role, earlier.range);
         } else {
             self.join_time = now;
             self.health.inherit_cordon(now, id, registration.cordon, registration.cordon_period);

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Scheduler;
 use super::membership::Worker;
-use crate::{Fault, WorkerId, WorkerInfo, WorkerLoad, WorkerRole, WorkerState};
+use crate::{Fault, RangeId, WorkerId, WorkerInfo, WorkerLoad, WorkerRole, WorkerState};
 
 /// One worker, as an administrator sees it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
@@ -19,6 +19,8 @@ pub struct WorkerStatus {
     pub state: WorkerState,
     /// Which work it gets.
     pub role: WorkerRole,
+    /// The rows for which it does that work.
+    pub range: RangeId,
     /// The fault for which it would be cordoned if its operator could publish without it.
     pub deferred_fault: Option<Fault>,
     /// The worker's last report.
@@ -61,6 +63,7 @@ impl Scheduler {
                 info: worker.info.clone(),
                 state: worker.state,
                 role: worker.role,
+                range: worker.range,
                 deferred_fault: worker.deferred_fault,
                 load: worker.load,
                 queued_upload_count: worker.queued_upload_count,

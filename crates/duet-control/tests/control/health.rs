@@ -221,6 +221,7 @@ fn workers_are_ranked_by_link_then_by_suspicion_then_by_load() {
                 weight: Member::MEDIAN_WEIGHT,
                 state,
                 role: Default::default(),
+                range: Default::default(),
                 has_space: true,
                 is_out_of_space: false,
             };

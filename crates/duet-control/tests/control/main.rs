@@ -21,6 +21,7 @@ mod partition;
 mod passes;
 mod pauses;
 mod pending;
+mod ranges;
 mod repair;
 mod roles;
 mod scheduler;

@@ -30,6 +30,7 @@ pub fn create_registration(number: u64) -> Registration {
         cordon: None,
         cordon_period: None,
         role: Default::default(),
+        range: Default::default(),
         load: WorkerLoad { has_space: true, ..WorkerLoad::default() },
         blobs: Vec::new(),
         accumulators: Vec::new(),

@@ -108,6 +108,7 @@ mod tests {
                     weight: 1,
                     state: WorkerState::Active,
                     role,
+                    range: Default::default(),
                     has_space,
                     is_out_of_space: false,
                 }

@@ -164,6 +164,7 @@ impl PrimarySession {
             cordon: self.view.get_state().get_fault(),
             cordon_period: self.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
             role: self.view.get_role(),
+            range: self.view.get_range(),
             load: self.measure_load(),
             blobs: self.storage.store.list_blobs(),
             accumulators: self.aggregator.first_pass.take_reports(),
@@ -271,6 +272,11 @@ impl PrimarySession {
         {
             self.compute.set_role(role);
             tracing::info!(?role, "this worker's role changed");
+        }
+        if let Some(range) = directory.get_member(self.identity.id).map(|member| member.range)
+            && self.view.range.send_replace(range) != range
+        {
+            tracing::info!(%range, "this worker's range changed");
         }
         self.endpoint_monitor.record_directory(&directory);
         self.view.set_directory(directory.clone());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{RoundStatus, WorkerDirectory, WorkerRole, WorkerState};
+use duet_control::{RangeId, RoundStatus, WorkerDirectory, WorkerRole, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ pub(crate) struct View {
     pub(crate) state: watch::Sender<WorkerState>,
     /// This worker's role in the same directory.
     pub(crate) role: watch::Sender<WorkerRole>,
+    /// This worker's range in the same directory.
+    pub(crate) range: watch::Sender<RangeId>,
     /// The URL of each worker that has recently left the directory, and when it did.
     departures: Mutex<Vec<(String, Instant)>>,
 }
@@ -70,6 +72,10 @@ impl View {
 
     pub(crate) fn get_role(&self) -> WorkerRole {
         *self.role.borrow()
+    }
+
+    pub(crate) fn get_range(&self) -> RangeId {
+        *self.range.borrow()
     }
 
     /// Resolves when this worker is cordoned.

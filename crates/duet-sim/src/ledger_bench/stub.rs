@@ -109,6 +109,7 @@ impl StubWorker {
             cordon: None,
             cordon_period: None,
             role: Default::default(),
+            range: Default::default(),
             load,
             blobs,
             accumulators: Vec::new(),

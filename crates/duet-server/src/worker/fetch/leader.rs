@@ -54,7 +54,7 @@ impl Fetcher {
         // A load balancer does not know the roles, and a worker that has just begun to serve has no table yet.
         let servers = match self.view.get_role().serves_fetches() && self.tables.get_loaded_version().is_some() {
             true => Vec::new(),
-            false => self.network.list_neighbors(Side::Own, |member| member.role.serves_fetches()),
+            false => self.network.list_range_neighbors(self.view.get_range(), WorkerRole::serves_fetches),
         };
         if servers.is_empty() {
             return self.queue_fetch(request, token).await;

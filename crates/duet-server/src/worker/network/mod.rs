@@ -12,7 +12,7 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{LinkState, Member, RouteSelector, WorkerId, WorkerInfo};
+use duet_control::{LinkState, Member, RangeId, RouteSelector, WorkerId, WorkerInfo, WorkerRole};
 use duet_protocol::Payload;
 use duet_transport::{Client, Role, Router, Side};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -75,6 +75,11 @@ impl Network {
     /// operator these are other workers, in other zones where possible.
     pub(crate) fn list_neighbors(&self, side: Side, filter: impl Fn(&Member) -> bool) -> Vec<WorkerInfo> {
         self.rank_neighbors(side, &[], filter)
+    }
+
+    /// Returns this worker's neighbors in its own operator that have `range` and a role that satisfies `has_role`.
+    pub(crate) fn list_range_neighbors(&self, range: RangeId, has_role: fn(WorkerRole) -> bool) -> Vec<WorkerInfo> {
+        self.list_neighbors(Side::Own, |member| member.range == range && has_role(member.role))
     }
 
     /// Returns the neighbors that can store a blob which this worker and `other_holders` have, in other zones than any of

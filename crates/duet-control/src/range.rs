@@ -1,0 +1,56 @@
+//! The ranges of rows among which an operator divides its workers.
+
+use std::fmt;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+/// One of the `count` runs of consecutive sections that partition a catalog. Its rows depend on the catalog's geometry, so
+/// a worker keeps its range when the catalog grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct RangeId {
+    /// The range's index, below `count`.
+    pub index: u16,
+    /// The operator's number of ranges.
+    pub count: u16,
+}
+
+impl RangeId {
+    /// The only range of an operator whose workers each hold the whole catalog.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Returns the `count` ranges, in the order of their rows.
+    pub fn list_all(count: u16) -> impl Iterator<Item = Self> + Clone {
+        (0..count).map(move |index| Self { index, count })
+    }
+
+    /// Returns the one of `count` ranges that has `row`, or the first if `row` is not in the catalog.
+    pub fn find_by_row(count: u16, row: u32, row_count: u32, section_rows: u32) -> Self {
+        let range = Self::list_all(count).find(|range| range.get_rows(row_count, section_rows).contains(&row));
+        range.unwrap_or(Self { index: 0, count })
+    }
+
+    /// Returns the range's rows. Some ranges have none if the catalog has fewer sections than `count`.
+    pub fn get_rows(self, row_count: u32, section_rows: u32) -> Range<u32> {
+        let section_count = u64::from(row_count / section_rows).max(1);
+        // The last section is the longest, so rounding up gives its range the fewest sections.
+        let get_boundary = |index: u64| match (index * section_count).div_ceil(self.count.max(1).into()) {
+            section_index if section_index < section_count => section_index as u32 * section_rows,
+            _ => row_count,
+        };
+        get_boundary(self.index.into())..get_boundary(u64::from(self.index) + 1)
+    }
+}
+
+impl Default for RangeId {
+    fn default() -> Self {
+        Self::WHOLE
+    }
+}
+
+impl fmt::Display for RangeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", u32::from(self.index) + 1, self.count)
+    }
+}
