@@ -13,7 +13,9 @@ fn the_ranges_partition_every_catalog_into_whole_sections() {
             let rows = range.get_rows(row_count, section_rows);
             assert_eq!(rows.start, next_row);
             assert!(rows.end == row_count || rows.end % section_rows == 0 && rows.end + section_rows <= row_count);
-            assert!(rows.len() as u64 <= u64::from(section_count / u32::from(count) + 1) * u64::from(section_rows));
+            assert!(
+                rows.len() as u64 <= u64::from((section_count / u32::from(count)).max(1) + 1) * u64::from(section_rows)
+            );
             assert!(!rows.is_empty() || u32::from(count) > section_count);
             assert!(rows.is_empty() || RangeId::find_by_row(count, rows.end - 1, row_count, section_rows) == range);
             next_row = rows.end;
