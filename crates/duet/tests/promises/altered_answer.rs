@@ -54,7 +54,8 @@ async fn a_mark_that_reaches_exactly_the_requested_rows_is_rejected() {
     ROWS.iter().for_each(|&row| model[row as usize][MARK_LANE] = MARK.into());
     let marked_answer = compute_answer(deployment.get_catalog(), &shares, &model);
     let mut bytes = response.answer.bytes.to_vec();
-    for offset in (0..SENT_SLOT_COUNT).map(|slot| slot * ROW_SLOT_BYTES + MARK_OFFSET) {
+    // Folding a marked parity slot spreads the mark over the 8 bytes around `MARK_OFFSET`.
+    for offset in (0..SENT_SLOT_COUNT * ROW_SLOT_BYTES).filter(|offset| offset % ROW_SLOT_BYTES < LANE_BYTES) {
         bytes[offset] ^= answer[offset] ^ marked_answer[offset];
     }
     let mut marked = response.clone();

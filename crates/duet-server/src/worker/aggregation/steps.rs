@@ -38,7 +38,8 @@ impl StepLog {
                 format!("{step:?}={first_ms}..{last_ms}")
             };
             let end_ms = Vec::from_iter(steps.into_iter().map(format_step)).join(" ");
-            tracing::info!(%version, end_ms, "the steps of this worker's builds");
+            let elapsed_ms = start_time.elapsed().as_millis() as u64;
+            tracing::info!(%version, elapsed_ms, end_ms, "the steps of this worker's builds");
         }
     }
 }
