@@ -4,18 +4,16 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_dpf::{Catalog, TILE_ROWS};
+use duet_dpf::Catalog;
 use duet_model::IndexShape;
 use serde::{Deserialize, Serialize};
 
 use crate::record::VerifiedHeaders;
-use crate::{Digest, Domain, Error, IssuerKey, ParameterOptions, Party, PublicKey, RequestKind, hash_value};
+use crate::{Digest, Domain, Error, Geometry, IssuerKey, ParameterOptions, Party, PublicKey, RequestKind, hash_value};
 
 /// The format version of a [`Profile`].
 pub const PROFILE_VERSION: u32 = 1;
 
-/// Bounds the manifest of a version to 16 KiB.
-const MAX_SHARD_COUNT: u32 = 512;
 /// Bounds the ledger's deduplication state to this many lists.
 const MAX_STALENESS_LIMIT: u32 = 64;
 
@@ -118,30 +116,34 @@ impl Parameters {
             return fail(format!("max_staleness={} must be between 1 and {MAX_STALENESS_LIMIT}", self.max_staleness));
         }
         self.options.validate_retention(self.max_staleness).or_else(fail)?;
-        if let Err(error) = self.create_catalog(self.catalog_rows) {
-            return fail(format!("catalog_rows={}: {error}", self.catalog_rows));
+        if let Some(row_count) = self.options.grown_catalog_rows.filter(|row_count| *row_count != self.catalog_rows) {
+            return fail(format!("grown_catalog_rows={row_count} can only be set by `duet catalog grow`"));
         }
+        if let Err(error) = self.create_catalog(self.get_geometry()) {
+            return fail(format!("{}: {error}", self.get_geometry()));
+        }
+        self.get_geometry().validate_sections().or_else(fail)?;
         self.learning
             .validate(self.max_round_size, self.max_staleness)
             .or_else(|error| fail(format!("learning: {error}")))
     }
 
-    /// Returns the number of shards, which are the unit in which a model is summed, stored and verified.
+    /// Returns the size of the table and its sections.
+    pub fn get_geometry(&self) -> Geometry {
+        Geometry { row_count: self.catalog_rows, section_rows: self.options.section_rows }
+    }
+
+    /// See [`Geometry::get_shard_count`].
     pub fn get_shard_count(&self) -> u32 {
-        self.catalog_rows.div_ceil(self.get_rows_per_shard())
+        self.get_geometry().get_shard_count()
     }
 
-    /// Returns the rows of the shard `shard_index`, which are none if there is no such shard.
+    /// See [`Geometry::get_shard_rows`].
     pub fn get_shard_rows(&self, shard_index: u32) -> Range<u32> {
-        let get_boundary = |index: u32| index.saturating_mul(self.get_rows_per_shard()).min(self.catalog_rows);
-        get_boundary(shard_index)..get_boundary(shard_index.saturating_add(1))
+        self.get_geometry().get_shard_rows(shard_index)
     }
 
-    fn get_rows_per_shard(&self) -> u32 {
-        self.catalog_rows.div_ceil(MAX_SHARD_COUNT).max(1).next_multiple_of(TILE_ROWS as u32)
-    }
-
-    fn create_catalog(&self, row_count: u32) -> Result<Catalog, duet_dpf::Error> {
+    fn create_catalog(&self, Geometry { row_count, .. }: Geometry) -> Result<Catalog, duet_dpf::Error> {
         Catalog::new(row_count, hash_value(Domain::SlotSeed, &self.seed).0)
     }
 }
@@ -197,11 +199,14 @@ impl Profile {
 }
 
 /// Two matching profiles. This is all that a phone or an auditor trusts.
+///
+/// A value describes the keys and shards of one [`Geometry`]: that of version 0, or the argument of [`Self::with_geometry`].
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "ProfilePair", into = "ProfilePair")]
 pub struct Deployment {
     profiles: ProfilePair,
     id: Digest,
+    parameters: Parameters,
     catalog: Catalog,
     page_catalog: Catalog,
     pub(crate) verified_headers: VerifiedHeaders,
@@ -233,10 +238,31 @@ impl Deployment {
         }
         leader.parameters.validate()?;
         let id = hash_value(Domain::Deployment, &(&leader.parameters, &leader.keys, &helper.keys));
-        let catalog = leader.parameters.create_catalog(leader.parameters.catalog_rows)?;
-        let page_catalog = leader.parameters.create_catalog(IndexShape::new(catalog.row_count()).page_count)?;
-        let profiles = ProfilePair { leader, helper };
-        Ok(Self { profiles, id, catalog, page_catalog, verified_headers: VerifiedHeaders::default() })
+        let parameters = leader.parameters.clone();
+        Self::from_parts(ProfilePair { leader, helper }, id, parameters, VerifiedHeaders::default())
+    }
+
+    /// Returns the same deployment, with the keys and shards of `geometry`.
+    pub fn with_geometry(&self, geometry: Geometry) -> Result<Self, Error> {
+        if geometry == self.get_geometry() {
+            return Ok(self.clone());
+        }
+        geometry.validate_sections().map_err(Error::Deployment)?;
+        let mut parameters = self.parameters.clone();
+        (parameters.catalog_rows, parameters.options.section_rows) = (geometry.row_count, geometry.section_rows);
+        Self::from_parts(self.profiles.clone(), self.id, parameters, self.verified_headers.clone())
+    }
+
+    fn from_parts(
+        profiles: ProfilePair,
+        id: Digest,
+        parameters: Parameters,
+        verified_headers: VerifiedHeaders,
+    ) -> Result<Self, Error> {
+        let catalog = parameters.create_catalog(parameters.get_geometry())?;
+        let page_count = IndexShape::new(catalog.row_count()).page_count;
+        let page_catalog = parameters.create_catalog(Geometry { row_count: page_count, section_rows: None })?;
+        Ok(Self { profiles, id, parameters, catalog, page_catalog, verified_headers })
     }
 
     /// Returns the hash of the parameters and both operators' keys. Addresses, token issuers and TLS authorities are
@@ -245,9 +271,19 @@ impl Deployment {
         self.id
     }
 
-    /// Returns the shared settings.
+    /// Returns the first values of the shared settings, except that they have this value's geometry.
     pub fn get_parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// Returns the shared settings that the ID hashes, which are those of version 0.
+    pub fn get_first_parameters(&self) -> &Parameters {
         &self.profiles.leader.parameters
+    }
+
+    /// Returns the geometry that this value describes.
+    pub fn get_geometry(&self) -> Geometry {
+        self.parameters.get_geometry()
     }
 
     /// Returns the geometry of the keys.

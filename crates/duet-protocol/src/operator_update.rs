@@ -145,7 +145,8 @@ impl Parameters {
             options,
         } = changed.unwrap_or_else(|| self.into());
         let learning = Settings { rounds_per_epoch, rating_mean, rating_deviation, rule, ..self.learning.clone() };
-        Self { min_round_size, max_round_size, learning, options, ..self.clone() }
+        let catalog_rows = options.grown_catalog_rows.unwrap_or(self.catalog_rows);
+        Self { catalog_rows, min_round_size, max_round_size, learning, options, ..self.clone() }
     }
 }
 

@@ -72,6 +72,10 @@ define_options! {
     7 => max_device_listings: u8,
     /// The most uploads of one device that may fail the range check in an epoch, or 0 for no limit.
     8 => max_device_failures: u8,
+    /// See [`Geometry::section_rows`](crate::Geometry::section_rows).
+    9 => section_rows: u32,
+    /// Replaces `catalog_rows` once the catalog has grown.
+    10 => grown_catalog_rows: u32,
 }
 
 impl ParameterOptions {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
 use crate::{
-    Deployment, Digest, Domain, Error, Loss, OperatorChanges, Party, Round, Signable, Signature, UploadId, UploadTree,
-    Version, hash_bytes, hash_value,
+    Deployment, Digest, Domain, Error, Geometry, Loss, OperatorChanges, Party, Round, Signable, Signature, UploadId,
+    UploadTree, Version, hash_bytes, hash_value,
 };
 
 /// The header of one ledger block.
@@ -217,6 +217,11 @@ impl BorshDeserialize for VersionRecord {
 }
 
 impl VersionRecord {
+    /// Returns the geometry of this version.
+    pub fn get_geometry(&self, deployment: &Deployment) -> Geometry {
+        deployment.get_first_parameters().apply_changes(self.changes.parameters).get_geometry()
+    }
+
     /// Returns the hash that a header and the next record name.
     pub fn compute_hash(&self) -> Digest {
         hash_value(Domain::VersionRecord, &self.fold_optional_fields())

@@ -81,6 +81,7 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
 fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, directory: &Path) -> LocalOptions {
     let mut parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
+    parameters.options.section_rows = scenario.section_rows;
     parameters.options.retained_models = Some(RETAINED_VERSION_COUNT);
     parameters.options.retained_lists = Some(RETAINED_VERSION_COUNT);
     parameters.learning.noise = scenario.differential_privacy.clone();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
-    Digest, MutableParameters, OperatorChanges, OperatorUpdate, ParameterOptions, Parameters, Party, Round,
+    Digest, Geometry, MutableParameters, OperatorChanges, OperatorUpdate, ParameterOptions, Parameters, Party, Round,
     UpdateOrigin, Version,
 };
 
@@ -99,6 +99,16 @@ impl Chain {
     pub fn get_published_parameters(&self) -> Parameters {
         let changed = self.get_latest_version().and_then(|version| version.record.changes.parameters);
         self.deployment.get_parameters().apply_changes(changed)
+    }
+
+    /// Returns the geometry of the latest version, which is also that of every unpublished upload.
+    pub fn get_geometry(&self) -> Geometry {
+        self.get_published_parameters().get_geometry()
+    }
+
+    /// Returns the geometry of the next version. It differs from [`Self::get_geometry`] in the round of a growth.
+    pub fn get_next_geometry(&self) -> Geometry {
+        self.get_next_change().map_or_else(|| self.get_geometry(), |_| self.get_parameters().get_geometry())
     }
 
     /// Checks that `change` leaves room for a round of the minimum size, which a lower `max_round_size` would override.

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub seed: u64,
     /// The number of rows in the model.
     pub catalog_rows: u32,
+    /// Replaces the default of [`Geometry::section_rows`](duet_protocol::Geometry::section_rows).
+    pub section_rows: Option<u32>,
     /// The number of uploads at which a round is sealed.
     pub phones_per_round: u32,
     /// The number of full rounds. A fault series or random faults add rounds until they end.

@@ -97,6 +97,7 @@ impl NewValues {
             retained_daily_models: self.retained_daily_models,
             retained_lists: self.retained_lists,
             retained_list_days: self.retained_list_days,
+            ..ParameterOptions::default()
         }
     }
 }
