@@ -82,8 +82,8 @@ impl WidthHistory {
 
     /// Returns the widths in rounds N and N + 1, where N is the `version` that records this history.
     ///
-    /// The first two rounds have no prediction, and get 16 bits. At 8 they could have so many wrapped rows that one might pass
-    /// its checksum. `round_count` does not identify those rounds, because a guard's mark resets it.
+    /// The first two rounds have no prediction, and get 16 bits. At 8 their widened pass could have a tenth of
+    /// the rows. `round_count` does not identify those rounds, because a guard's mark resets it.
     pub fn get_widths(self, version: Version, min_width: Width) -> [Width; 2] {
         let mut widths = self.widths;
         let unpredicted_count = (widths.len() as u64).saturating_sub(version.0) as usize;

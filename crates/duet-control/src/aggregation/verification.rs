@@ -1,11 +1,12 @@
 //! Tests the opened totals of one shard against their checksums, and chooses the rows of each further pass.
 
-use duet_dpf::{Error, LANE_COUNT, Row, RowTotal, Sign, Width, combine_totals};
+use duet_dpf::{EMBEDDING_LANE_COUNT, Error, LANE_COUNT, Row, RowTotal, Sign, Width, combine_totals};
 
 use super::PassKind;
 
-/// If at most one row in this many fails, the next pass costs little at any width, and 32 bits save a third one.
-const SPARSE_FAILURE_RATIO: usize = 200;
+/// A row is **near its limit** if a lane reaches this many eighths of it. The lanes of a row that is far beyond its width are
+/// about uniform, and all stay below that with probability 2^-43.
+const NEAR_LIMIT_EIGHTHS: u32 = 5;
 const ZERO_TOTAL: &[u8] = &[0; Width::Bits32.get_total_bytes()];
 
 /// Turns both operators' totals of one shard into the exact change of each row.
@@ -123,31 +124,32 @@ impl ShardVerifier {
         self.rows.iter().map(|row| row.latest.map_or([0; LANE_COUNT], |total| decode_total(&self.totals, total).lanes))
     }
 
-    /// Two passes contradict each other only after a hardware error, which may also have hit a weakly verified row.
+    /// Every further pass has 32 bits, so honest uploads never need a second one.
+    ///
+    /// Two passes contradict each other only after a hardware error, which may also have hit a weakly verified row. And if one
+    /// row is beyond correction, many may be. Each has a small chance to pass its checksum, so all that might have are repeated.
     fn plan_next_pass(&mut self, previous_kind: PassKind, is_contradicted: bool) {
-        let (kind, width) = match previous_kind {
-            PassKind::Predicted => (PassKind::Widened, self.choose_wider_width()),
-            PassKind::Widened | PassKind::Replicated => (PassKind::Replicated, Width::Bits32),
-        };
+        let kind = if previous_kind == PassKind::Predicted { PassKind::Widened } else { PassKind::Replicated };
+        let get_total = |row: &RowState| row.latest.map(|total| (decode_total(&self.totals, total), total.1));
+        let mut failed_totals = self.rows.iter().filter(|row| row.verdict == Verdict::Failed).filter_map(get_total);
+        let repeats_near_limit =
+            kind == PassKind::Widened && failed_totals.any(|(total, width)| total.correct_wraps(width).is_none());
         let is_needed = |row: &RowState| match row.verdict {
             Verdict::Failed => true,
             Verdict::WeaklyVerified => is_contradicted,
-            Verdict::Verified => false,
+            Verdict::Verified => repeats_near_limit && get_total(row).is_some_and(is_near_limit),
         };
-        let get_widths = || self.rows.iter().map(|row| is_needed(row).then_some(width)).collect();
+        let get_widths = || self.rows.iter().map(|row| is_needed(row).then_some(Width::Bits32)).collect();
         self.next_pass = self.rows.iter().any(is_needed).then(|| (kind, get_widths()));
     }
+}
 
-    /// Returns 16 bits if that saves time and is likely to be enough for the rows that have failed.
-    fn choose_wider_width(&self) -> Width {
-        let get_width = |row: &RowState| row.latest.map(|(_, width)| width);
-        let count_rows = |width| self.rows.iter().filter(|row| get_width(row) == Some(width)).count();
-        let mut failed_rows = self.rows.iter().filter(|row| row.verdict == Verdict::Failed);
-        let is_enough = failed_rows.clone().count() * SPARSE_FAILURE_RATIO > self.rows.len()
-            && count_rows(Width::Bits16) >= count_rows(Width::Bits32)
-            && failed_rows.all(|row| matches!(get_width(row), Some(Width::Bits4 | Width::Bits8)));
-        if is_enough { Width::Bits16 } else { Width::Bits32 }
-    }
+/// Wraps at 4 bits leave enough of the checksum for any number of rows, and 32 bits are exact.
+fn is_near_limit((total, width): (RowTotal, Width)) -> bool {
+    matches!(width, Width::Bits8 | Width::Bits16)
+        && total.lanes[..EMBEDDING_LANE_COUNT]
+            .iter()
+            .any(|lane| 8 * lane.unsigned_abs() >= NEAR_LIMIT_EIGHTHS << (width as u32 - 1))
 }
 
 fn decode_total(totals: &[u8], (offset, width): (u32, Width)) -> RowTotal {
@@ -229,13 +231,36 @@ mod tests {
     }
 
     #[test]
-    fn only_a_false_checksum_or_a_second_wrap_needs_the_replicated_pass() {
+    fn only_a_false_checksum_needs_the_replicated_pass() {
         let mut totals = [1, 200, 1 << 20, 5].map(|value| sum_updates(7, &[value]));
         totals[3].checksum ^= 1;
         let (changes, passes) = verify_shard(&totals, vec![Width::Bits8; 4], |_, _, _| {});
         assert_eq!(changes, totals.map(|total| total.lanes));
-        let widened = (Widened, Vec::from([1, 2, 3].map(|row| (row, Width::Bits16))));
-        assert_eq!(passes[1..], [widened, (Replicated, vec![(2, Width::Bits32), (3, Width::Bits32)])]);
+        let widened = (Widened, Vec::from([1, 2, 3].map(|row| (row, Width::Bits32))));
+        assert_eq!(passes[1..], [widened, (Replicated, vec![(3, Width::Bits32)])]);
+    }
+
+    #[test]
+    fn a_row_beyond_correction_has_the_rows_near_their_limits_repeated() {
+        let list_widened_rows = |first_value| {
+            let totals = [first_value, 79, -80, 20_479, 20_480, 1 << 30].map(|value| sum_updates(7, &[value]));
+            let widths = [[Width::Bits8; 3], [Width::Bits16, Width::Bits16, Width::Bits32]].concat();
+            let (changes, passes) = verify_shard(&totals, widths, |_, _, _| {});
+            assert_eq!(changes, totals.map(|total| total.lanes));
+            Vec::from_iter(passes[1..].iter().flat_map(|(_, rows)| rows).map(|(row, _)| *row))
+        };
+        assert_eq!([100, 200, 700].map(list_widened_rows), [vec![], vec![0], vec![0, 2, 4]]);
+    }
+
+    #[test]
+    fn a_wrapped_row_that_passes_its_checksum_among_failed_rows_is_exact() {
+        let totals = [700, 356].map(|value| sum_updates(7, &[value]));
+        let forge_match = |kind, row, total: &mut RowTotal| {
+            if (kind, row) == (Predicted, 1) {
+                *total = sum_updates(7, &[356 - 256]);
+            }
+        };
+        assert_eq!(verify_shard(&totals, vec![Width::Bits8; 2], forge_match).0, totals.map(|total| total.lanes));
     }
 
     #[test]
@@ -255,7 +280,7 @@ mod tests {
 
     #[test]
     fn a_repeated_error_in_the_high_half_of_a_checksum_reaches_the_replicated_pass() {
-        let mut totals = vec![sum_updates(0, &[3]); SPARSE_FAILURE_RATIO];
+        let mut totals = vec![sum_updates(0, &[3]); 2];
         totals[0].checksum ^= 1 << 41;
         let (_, passes) = verify_shard(&totals, vec![Width::Bits8; totals.len()], |_, _, _| {});
         assert_eq!(passes[1..], [Widened, Replicated].map(|kind| (kind, vec![(0, Width::Bits32)])));
@@ -284,6 +309,17 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn honest_uploads_need_at_most_one_further_pass(
+            rows in prop::collection::vec((0..LANE_COUNT, any::<[i32; 3]>(), 0..32, prop::sample::select(&Width::ALL)), 1..20),
+        ) {
+            let totals: Vec<_> =
+                rows.iter().map(|(lane, values, shift, _)| sum_updates(*lane, &values.map(|value| value >> shift >> 2))).collect();
+            let (changes, passes) = verify_shard(&totals, rows.iter().map(|row| row.3).collect(), |_, _, _| {});
+            prop_assert_eq!(changes, Vec::from_iter(totals.iter().map(|total| total.lanes)));
+            prop_assert!(passes.iter().all(|(kind, _)| *kind != Replicated));
+        }
+
         #[test]
         fn changes_are_exact_with_a_flipped_bit_in_each_unreplicated_pass(
             rows in prop::collection::vec(
