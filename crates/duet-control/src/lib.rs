@@ -12,6 +12,7 @@ mod clock;
 mod cosigning;
 mod device_limit;
 mod directory;
+mod disk_reserve;
 mod epoch_meter;
 mod health;
 mod key_schedule;
@@ -34,6 +35,7 @@ pub use cosigning::{
 };
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};
+pub use disk_reserve::DiskReserve;
 pub use epoch_meter::EpochMeter;
 pub use health::{
     Candidate, CordonPeriod, FailureDetector, Fault, LinkReport, LinkState, LinkTable, Route, RouteSelector,

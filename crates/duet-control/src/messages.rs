@@ -64,6 +64,8 @@ pub struct WorkerLoad {
     pub has_space: bool,
     /// Whether writes fail for lack of bytes, inodes or quota, so that even the reserve is unusable.
     pub is_out_of_space: bool,
+    /// The free space of the disk, the reserve included.
+    pub free_disk_mib: u32,
     /// The recent rate of evaluation while busy, or 0 before the first batch.
     pub uploads_per_second: u32,
     /// Leader: the uploads that both operators are storing and evaluating for this worker.

@@ -49,8 +49,8 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use duet_control::{WorkerId, WorkerInfo};
-use duet_dpf::{Backend, Evaluator, ROW_BYTES, SERVING_ROW_BYTES};
+use duet_control::{DiskReserve, WorkerId, WorkerInfo};
+use duet_dpf::{Backend, Evaluator};
 use duet_model::Rule;
 use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
@@ -282,9 +282,8 @@ impl Shared {
     }
 
     fn open_store(&self, disk: Box<dyn Disk>, max_bytes: Option<u64>) -> Result<BlobStore> {
-        let row_count = u64::from(self.identity.deployment.get_parameters().catalog_rows);
-        let version_bytes = row_count * (ROW_BYTES + SERVING_ROW_BYTES) as u64;
-        let (limits, corrupt_blobs) = (DiskLimits { max_bytes, version_bytes }, self.metrics.corrupt_blobs.clone());
+        let reserve = DiskReserve::compute(self.identity.deployment.get_parameters().catalog_rows, 1, 1);
+        let (limits, corrupt_blobs) = (DiskLimits { max_bytes, reserve }, self.metrics.corrupt_blobs.clone());
         BlobStore::open(self.identity.id, disk, limits, self.events.clone(), corrupt_blobs)
     }
 }
@@ -376,6 +375,7 @@ impl Worker {
         if shared.identity.party == Party::Helper {
             loops.spawn(resolver.run_lookups());
         }
+        loops.spawn(storage.clone().follow_catalog(shared.identity.deployment.get_parameters().catalog_rows));
         loops.spawn(storage::run_scrubber(storage.store.clone()));
         Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
     }

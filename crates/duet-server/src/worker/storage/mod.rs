@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{TIMING, WorkerId, WorkerInfo, may_use_reserve};
+use duet_control::{DiskReserve, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
@@ -91,6 +91,20 @@ impl Storage {
             .merge(route(self, Self::handle_read_damaged_copy))
             .merge(route(self, Self::handle_read_damaged_copies))
             .merge(route(self, Self::handle_verify_copy))
+    }
+
+    /// Keeps the reserve at this worker's share of a catalog of `row_count` rows.
+    pub(crate) async fn follow_catalog(self: Arc<Self>, row_count: u32) -> Result<()> {
+        let mut directories = self.view.directory.subscribe();
+        loop {
+            let copy_count = self.view.wait_for_status(|_| true).await.copy_count as usize;
+            let worker_count = directories.borrow_and_update().list_active().len();
+            // A new primary's directory is empty until the workers have registered.
+            if worker_count > 0 {
+                self.store.set_reserve(DiskReserve::compute(row_count, worker_count, copy_count));
+            }
+            directories.changed().await?;
+        }
     }
 
     /// Returns once `copy_count` workers have stored the blob durably. This worker is one of them, unless its copy would use

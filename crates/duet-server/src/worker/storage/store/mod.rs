@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::{Event, Fault, WorkerId};
+use duet_control::{DiskReserve, Event, Fault, WorkerId};
 use duet_ledger::{BlobId, SegmentId};
 use duet_protocol::{Payload, Round, UpdateOrigin, Version, hash_bytes};
 use parking_lot::Mutex;
@@ -37,15 +37,6 @@ use crate::worker::model_record::MODEL_RECORD_FILE;
 use crate::worker::record_pages::parse_page_name;
 use crate::worker::release_log::RELEASE_FILE_PREFIX;
 
-/// The part of the reserve that is for lists, reversals and the writes in progress when the disk becomes full.
-const RESERVE_BYTES: u64 = 64 << 20;
-/// Two sealed rounds and the open one can hold acked uploads. Their publications may delete no model, and one worker may
-/// have to store all of their shards.
-const RESERVED_VERSION_COUNT: u64 = 3;
-/// The most files of one publication: a list, and a shard, a serving shard and a part of a reversal for each of 512 shards.
-const MAX_VERSION_FILE_COUNT: u64 = 1 + 3 * 512;
-/// The inodes of the reserve. The last term is for records, damage markers and temporary files.
-const RESERVE_INODE_COUNT: u64 = RESERVED_VERSION_COUNT * MAX_VERSION_FILE_COUNT + MAX_SEGMENT_WRITE_COUNT as u64 + 256;
 const FILE_LOCK_COUNT: usize = 256;
 /// The most bytes of segments that are being written. A publication's writes wait behind no more than this.
 const MAX_SEGMENT_WRITE_BYTES: usize = 16 << 20;
@@ -53,10 +44,11 @@ const MAX_SEGMENT_WRITE_BYTES: usize = 16 << 20;
 const MAX_SEGMENT_WRITE_COUNT: usize = 256;
 
 /// When the disk counts as full.
+#[derive(Clone, Copy)]
 pub(crate) struct DiskLimits {
     pub(crate) max_bytes: Option<u64>,
-    /// The size of one version's shards and serving shards.
-    pub(crate) version_bytes: u64,
+    /// The reserve until [`BlobStore::set_reserve`] replaces it.
+    pub(crate) reserve: DiskReserve,
 }
 
 pub(crate) struct BlobStore {
@@ -81,7 +73,7 @@ pub(crate) struct BlobStore {
     markers: Mutex<BTreeMap<BlobId, bool>>,
     /// Has one permit for each of [`MAX_SEGMENT_WRITE_BYTES`].
     segment_writes: Arc<Semaphore>,
-    limits: DiskLimits,
+    limits: Mutex<DiskLimits>,
     inventory: Mutex<Inventory>,
     /// The blobs whose files a failed read, write or deletion may have left outside the inventory.
     leftovers: Mutex<BTreeSet<BlobId>>,
@@ -146,7 +138,7 @@ impl BlobStore {
             file_locks: std::array::from_fn(|_| RwLock::default()),
             markers: Mutex::new(markers),
             segment_writes: Arc::new(Semaphore::new(MAX_SEGMENT_WRITE_BYTES)),
-            limits,
+            limits: Mutex::new(limits),
             inventory,
             leftovers: Mutex::default(),
             events,
@@ -192,12 +184,17 @@ impl BlobStore {
         self.inventory.lock().total_bytes
     }
 
+    pub(super) fn set_reserve(&self, reserve: DiskReserve) {
+        self.limits.lock().reserve = reserve;
+    }
+
     /// Returns whether the disk has room for more uploads.
     pub(crate) fn has_space(&self) -> bool {
+        let DiskLimits { max_bytes, reserve } = *self.limits.lock();
         !self.is_out_of_space()
-            && self.disk.get_free_bytes() > RESERVE_BYTES + RESERVED_VERSION_COUNT * self.limits.version_bytes
-            && self.disk.get_free_inode_count().is_none_or(|count| count > RESERVE_INODE_COUNT)
-            && self.limits.max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
+            && self.disk.get_free_bytes() > reserve.size_bytes
+            && self.disk.get_free_inode_count().is_none_or(|count| count > reserve.inode_count)
+            && max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
     }
 
     /// Returns whether a write has failed for lack of space, and no probe has succeeded since.

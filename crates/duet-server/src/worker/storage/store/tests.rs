@@ -15,7 +15,7 @@ use crate::worker::storage::run_scrubber;
 const CONTENTS: &[u8] = b"contents";
 
 fn open_store(data_directory: &Path, max_bytes: Option<u64>) -> Result<Arc<BlobStore>> {
-    let limits = DiskLimits { max_bytes, version_bytes: 0 };
+    let limits = DiskLimits { max_bytes, reserve: DiskReserve::compute(0, 1, 1) };
     let disk = Box::new(FileSystemDisk::open(data_directory, Digest::default())?);
     BlobStore::open(WorkerId(1), disk, limits, Arc::default(), Counter::default()).map(Arc::new)
 }
@@ -108,7 +108,7 @@ async fn the_scrubber_finds_damage_that_the_page_cache_hides() {
     }
 
     let id = BlobId::List { round: Round(0), hash: hash_bytes(CONTENTS) };
-    let limits = DiskLimits { max_bytes: None, version_bytes: 0 };
+    let limits = DiskLimits { max_bytes: None, reserve: DiskReserve::compute(0, 1, 1) };
     let store = BlobStore::open(WorkerId(1), Box::new(CachingDisk(id)), limits, Arc::default(), Counter::default());
     let store = Arc::new(store.unwrap());
     assert!(store.read(id).await.is_ok());
@@ -185,8 +185,8 @@ impl Disk for Arc<FaultyDisk> {
     }
 }
 
-fn open_faulty_store(disk: &Arc<FaultyDisk>, version_bytes: u64) -> Arc<BlobStore> {
-    let limits = DiskLimits { max_bytes: None, version_bytes };
+fn open_faulty_store(disk: &Arc<FaultyDisk>, row_count: u32) -> Arc<BlobStore> {
+    let limits = DiskLimits { max_bytes: None, reserve: DiskReserve::compute(row_count, 1, 1) };
     Arc::new(BlobStore::open(WorkerId(1), Box::new(disk.clone()), limits, Arc::default(), Counter::default()).unwrap())
 }
 
@@ -242,7 +242,7 @@ async fn a_quota_error_counts_as_a_full_disk_until_a_probe_succeeds() {
 
 #[test]
 fn the_reserve_holds_the_versions_of_two_sealed_rounds_and_the_open_one() {
-    let has_space = |version_bytes| open_faulty_store(&Arc::default(), version_bytes).has_space();
+    let has_space = |version_bytes: u64| open_faulty_store(&Arc::default(), (version_bytes / 352) as u32).has_space();
     assert_eq!([FAULTY_DISK_BYTES / 4, FAULTY_DISK_BYTES / 3].map(has_space), [true, false]);
 }
 
