@@ -8,19 +8,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{ComputeWeights, EvaluateProof};
-use crate::memory_checksum::{sum_parts, sum_words};
+use crate::memory_checksum::{sum_parts, sum_serialized, sum_words};
 use crate::prg::{Block, context, derive_bytes};
 use crate::proof::DEGREE;
 use crate::range::Comparison;
 use crate::{Backend, Error, Party, RangeAnswer, RangeChoices, UpdateKey};
 
-/// The secret point at which proofs are tested, with its table of 8 bytes a row. Phones must never learn it.
+/// The secret point at which proofs are tested, with its table of 8 bytes for each row of a range. Phones must never learn it.
 pub struct Challenge {
     /// Combines the low and the high half of a state.
     folding_coefficient: u64,
     /// The point `z` to the powers 0 through [`DEGREE`].
     powers: Vec<u64>,
-    row_count: usize,
+    positions: Range<usize>,
     /// Two weights in each block.
     weights: MappedBlocks,
     /// Of the other fields, when they were derived.
@@ -28,7 +28,8 @@ pub struct Challenge {
 }
 
 impl Challenge {
-    pub(crate) fn derive(verify_key: &[u8; 32], row_count: usize, backend: Backend) -> Self {
+    pub(crate) fn derive(verify_key: &[u8; 32], rows: Range<u32>, backend: Backend) -> Self {
+        let (positions, row_count) = (rows.start as usize..rows.end as usize, rows.len());
         let mut elements = [0_u64; 2];
         derive_bytes(context::CHALLENGE, &[verify_key], bytemuck::bytes_of_mut(&mut elements));
         // The top bit keeps the point distinct from every row index.
@@ -36,17 +37,18 @@ impl Challenge {
         let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
         let mut weights = MappedBlocks::default();
         let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
-        backend.run_kernel(ComputeWeights { point, weights: row_weights });
-        let challenge = Self { folding_coefficient: elements[1], powers, row_count, weights, checksum: 0 };
-        Self { checksum: challenge.compute_checksum(challenge.sum_weights(0..row_count)), ..challenge }
+        backend.run_kernel(ComputeWeights { point, first_row: positions.start, weights: row_weights });
+        let challenge =
+            Self { folding_coefficient: elements[1], powers, positions: positions.clone(), weights, checksum: 0 };
+        Self { checksum: challenge.compute_checksum(challenge.sum_weights(positions)), ..challenge }
     }
 
     /// Returns the checksum of the weights of `positions`, which start at an even one.
     pub(crate) fn sum_weights(&self, positions: Range<usize>) -> u64 {
-        sum_words(bytemuck::cast_slice(&self.get_weight_pairs()[positions.start / 2..positions.end.div_ceil(2)]))
+        sum_words(bytemuck::cast_slice(&self.get_weight_pairs(positions.start)[..positions.len().div_ceil(2)]))
     }
 
-    /// `weight_sum` is the wrapping sum of [`sum_weights`](Self::sum_weights) over the catalog.
+    /// `weight_sum` is the wrapping sum of [`sum_weights`](Self::sum_weights) over the range.
     pub(crate) fn is_intact(&self, weight_sum: u64) -> bool {
         self.compute_checksum(weight_sum) == self.checksum
     }
@@ -58,37 +60,40 @@ impl Challenge {
     /// Returns the challenge's arrays, so that a test can simulate a hardware error.
     #[cfg(test)]
     pub(crate) fn list_arrays_mut(&mut self) -> [&mut [u8]; 2] {
-        let weights = bytemuck::cast_slice_mut(&mut self.weights[..self.row_count.div_ceil(2)]);
+        let weights = bytemuck::cast_slice_mut(&mut self.weights[..self.positions.len().div_ceil(2)]);
         [bytemuck::cast_slice_mut(&mut self.powers), weights]
     }
 
-    pub(crate) fn get_row_count(&self) -> usize {
-        self.row_count
+    pub(crate) fn get_rows(&self) -> Range<u32> {
+        self.positions.start as u32..self.positions.end as u32
     }
 
-    /// Returns `1 / (z - position)` for each two sibling leaves. A last leaf beyond the catalog has the weight zero.
-    pub(crate) fn get_weight_pairs(&self) -> &[[u64; 2]] {
-        bytemuck::cast_slice(&self.weights[..self.row_count.div_ceil(2)])
+    /// Returns the point and the folding coefficient.
+    pub(crate) fn get_elements(&self) -> [u64; 2] {
+        [self.powers[1], self.folding_coefficient]
+    }
+
+    /// Returns `1 / (z - position)` for each two sibling leaves from `first_position`. A last leaf beyond the catalog has
+    /// the weight zero.
+    pub(crate) fn get_weight_pairs(&self, first_position: usize) -> &[[u64; 2]] {
+        bytemuck::cast_slice(
+            &self.weights[(first_position - self.positions.start) / 2..self.positions.len().div_ceil(2)],
+        )
     }
 
     /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights,
     /// with the terms that the proof's `sibling_products` cancels.
-    pub(crate) fn start_check(
-        &self,
-        backend: Backend,
-        key: &UpdateKey,
-        leaf_sums: [Block; 2],
-        comparison: Comparison,
-    ) -> CheckState {
-        let (party, proof) = (key.party, &key.load_proof());
+    pub(crate) fn fold_leaf_sums(&self, leaf_sums: [Block; 2]) -> u64 {
+        self.fold_halves(leaf_sums.map(reduce))
+    }
+
+    pub(crate) fn evaluate_proof(&self, backend: Backend, key: &UpdateKey) -> ProofTerms {
+        let (is_leader, proof) = (key.party == Party::Leader, &key.load_proof());
         let (numerators, denominator) = backend.run_kernel(EvaluateProof { proof, powers: &self.powers });
-        let leading_term = if party == Party::Leader { self.powers[DEGREE] } else { 0 };
-        let (sum, triple) =
-            (self.fold_halves(leaf_sums.map(reduce)) ^ self.fold_halves(proof.sibling_products), proof.triple);
-        let masked_factors = [sum ^ triple[0], denominator ^ leading_term ^ triple[1]];
-        let (is_leader, numerator) = (party == Party::Leader, self.fold_halves(numerators));
-        let state = CheckState { is_leader, masked_factors, numerator, triple, comparison, checksum: 0 };
-        CheckState { checksum: state.compute_checksum(), ..state }
+        let (leading_term, triple) = (if is_leader { self.powers[DEGREE] } else { 0 }, proof.triple);
+        let masked_factors =
+            [self.fold_halves(proof.sibling_products) ^ triple[0], denominator ^ leading_term ^ triple[1]];
+        ProofTerms { is_leader, masked_factors, numerator: self.fold_halves(numerators), triple }
     }
 
     fn fold_halves(&self, [low, high]: [u64; 2]) -> u64 {
@@ -98,8 +103,17 @@ impl Challenge {
 
 impl fmt::Debug for Challenge {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Challenge").field("row_count", &self.row_count).finish_non_exhaustive()
+        formatter.debug_struct("Challenge").field("positions", &self.positions).finish_non_exhaustive()
     }
+}
+
+/// The fields of a [`CheckState`] in the sparsity check, without the sum over the leaves.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProofTerms {
+    is_leader: bool,
+    masked_factors: [u64; 2],
+    numerator: u64,
+    triple: [u64; 3],
 }
 
 /// One operator's state in both checks of one key. It is secret, and must not leave its operator.
@@ -125,14 +139,27 @@ pub struct CheckState {
 }
 
 impl CheckState {
+    /// `leaf_sum` is the sum of [`Challenge::fold_leaf_sums`] over all ranges.
+    pub(crate) fn new(terms: &ProofTerms, leaf_sum: u64, comparison: Comparison) -> Self {
+        let ProofTerms { is_leader, masked_factors: [sum, denominator], numerator, triple } = *terms;
+        let state = Self {
+            is_leader,
+            masked_factors: [sum ^ leaf_sum, denominator],
+            numerator,
+            triple,
+            comparison,
+            checksum: 0,
+        };
+        Self { checksum: state.compute_checksum(), ..state }
+    }
+
     /// Fails if the state has changed in memory. Its messages would then differ from those of a retry under the same masks.
     pub fn verify_checksum(&self) -> Result<(), Error> {
         (self.compute_checksum() == self.checksum).then_some(()).ok_or(Error::DamagedMemory("a check's state"))
     }
 
     fn compute_checksum(&self) -> u64 {
-        let fields = (self.is_leader, self.masked_factors, self.numerator, self.triple, &self.comparison);
-        sum_words(&borsh::to_vec(&fields).expect("a vector accepts any write"))
+        sum_serialized(&(self.is_leader, self.masked_factors, self.numerator, self.triple, &self.comparison))
     }
 
     /// Returns the message for the other operator.

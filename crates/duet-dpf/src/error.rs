@@ -1,5 +1,7 @@
 //! The crate's error type.
 
+use std::ops::Range;
+
 use crate::{Backend, MAX_CATALOG_ROWS, MAX_ROWS};
 
 /// Why a key could not be generated or decoded. No variant holds a row index, a value or a seed.
@@ -9,6 +11,31 @@ pub enum Error {
     /// The catalog is empty or too large.
     #[error("row_count={0} is outside the supported range 1..={MAX_CATALOG_ROWS}")]
     InvalidRowCount(u32),
+    /// The size of a section does not suit the catalog.
+    #[error(
+        "section_rows={section_rows} must be a power of two in {min_rows}..={MAX_CATALOG_ROWS} for row_count={row_count}"
+    )]
+    InvalidSectionRows {
+        /// The size that was requested.
+        section_rows: u32,
+        /// Rows in the catalog.
+        row_count: u32,
+        /// The smallest valid size.
+        min_rows: u32,
+    },
+    /// A range is empty, or does not consist of whole sections.
+    #[error("rows={rows:?} are not whole sections of row_count={row_count} with section_rows={section_rows}")]
+    InvalidRange {
+        /// The rows that were requested.
+        rows: Range<u32>,
+        /// Rows in the catalog.
+        row_count: u32,
+        /// Rows in each section but the last.
+        section_rows: u32,
+    },
+    /// Partial checks cannot be combined. It says nothing about the upload.
+    #[error("the partial checks do not cover every row once under the same key and challenges")]
+    MismatchedParts,
     /// A key was requested for more than [`MAX_ROWS`] rows.
     #[error("a key holds at most {MAX_ROWS} rows, but the request has {0}")]
     TooManyRows(usize),

@@ -35,9 +35,11 @@
 pub mod bench;
 mod blocks;
 mod catalog;
+mod catalog_range;
 mod check;
 mod coding;
 mod error;
+mod feistel;
 mod fetch;
 mod field;
 mod huge_pages;
@@ -45,11 +47,13 @@ mod kernels;
 mod lane_pairs;
 mod memory_checksum;
 mod memory_pool;
+mod partial_check;
 mod pool;
 mod positions;
 mod prg;
 mod proof;
 mod range;
+mod sections;
 mod serving;
 mod shares;
 mod slots;
@@ -59,6 +63,7 @@ mod update;
 mod wraps;
 
 pub use catalog::{Catalog, MAX_CATALOG_ROWS};
+pub use catalog_range::CatalogRange;
 pub use check::{Challenge, CheckState};
 pub use error::Error;
 pub use fetch::{
@@ -67,7 +72,9 @@ pub use fetch::{
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use memory_pool::MemoryPool;
+pub use partial_check::PartialCheck;
 pub use range::{CheckedRows, RangeAnswer, RangeChallenge, RangeChoices, RangeLimits, Verdict};
+pub use sections::get_default_section_rows;
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
 pub use shares::{KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};

@@ -11,6 +11,11 @@ pub(crate) fn sum_words(bytes: &[u8]) -> u64 {
     sum
 }
 
+/// Returns [`sum_words`] of the Borsh encoding of `value`.
+pub(crate) fn sum_serialized(value: &impl borsh::BorshSerialize) -> u64 {
+    sum_words(&borsh::to_vec(value).expect("a vector accepts any write"))
+}
+
 /// Returns the sum of [`sum_words`] over `parts`. It equals that of their concatenation if they consist of whole words.
 pub(crate) fn sum_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
     parts.into_iter().fold(0, |sum, part| sum.wrapping_add(sum_words(part)))

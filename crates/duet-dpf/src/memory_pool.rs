@@ -12,12 +12,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use memmap2::MmapMut;
 
 use crate::huge_pages::HUGE_PAGE_BYTES;
-use crate::{Catalog, Width, map_huge_pages};
+use crate::{CatalogRange, Width, map_huge_pages};
 
 /// A mapping has room for this much, so that a table or an accumulator of 16 bits fits in any. Unused pages take no memory.
 const MIN_CAPACITY_BYTES_PER_ROW: usize = 160;
 
-/// Keeps the last dropped buffer that covered all rows of a catalog.
+/// Keeps the last dropped buffer that covered all rows of a range.
 pub struct MemoryPool {
     row_count: usize,
     /// Has several only after [`Self::prefault_mappings`].
@@ -37,9 +37,9 @@ pub(crate) struct PooledMemory {
 
 impl MemoryPool {
     /// Returns an empty pool.
-    pub fn new(catalog: &Catalog) -> Arc<Self> {
+    pub fn new(range: impl Into<CatalogRange>) -> Arc<Self> {
         Arc::new(Self {
-            row_count: catalog.row_count() as usize,
+            row_count: range.into().row_count() as usize,
             idle_mappings: Mutex::default(),
             mapping_count: 0.into(),
         })

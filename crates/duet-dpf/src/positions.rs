@@ -1,74 +1,71 @@
 //! The order of the leaves of an update key, and slots that follow that order.
 //!
 //! With independent slots, a few hundred nodes read all words of a level, which do not fit in the L1 cache. Here the
-//! nodes of a level follow a Z-order curve through the 4 tables, so that neighbors have nearby slots. A public
-//! permutation sends any set of rows to random leaves, so their slots are still uniform. `docs/keys.md` derives the
+//! nodes of a section follow a Z-order curve through the 4 tables, so that neighbors have nearby slots. A public
+//! permutation sends any rows to random leaves of their sections, so their slots are still uniform. `docs/keys.md` derives the
 //! failure bound.
 
-use crate::TILE_ROWS;
+use crate::feistel::{Domain, apply_feistel_network};
 use crate::prg::{Block, Cipher, context};
+use crate::sections::Sections;
 use crate::slots::{Candidates, SlotHash, TABLE_COUNT, TABLE_SIZE};
 
-/// The smallest catalog with permuted rows and stratified slots. Here 300 independent positions are distinct with
-/// probability above 1/2, which is the factor that the failure bound loses.
-pub(crate) const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
 /// Bits of a table's coordinate that come from the node's point. Together they resolve 2^24 parts of the catalog.
 const POINT_BITS: usize = 6;
 /// The lower bits of a coordinate, which come from the node's hash.
 const HASH_BITS: usize = 24;
-/// As in FF1 (NIST SP 800-38G).
-const FEISTEL_ROUND_COUNT: usize = 10;
 
 /// Maps each row to the position of its leaf, and each node of the tree to its slots.
 pub(crate) struct LeafOrder {
-    row_count: u32,
+    sections: Sections,
     cipher: Cipher,
     slot_hash: SlotHash,
 }
 
 impl LeafOrder {
-    pub(crate) fn new(row_count: u32, slot_seed: &[u8; 32]) -> Self {
+    pub(crate) fn new(sections: Sections, slot_seed: &[u8; 32]) -> Self {
         let cipher = Cipher::derive(context::PERMUTATION_KEY, slot_seed);
-        Self { row_count, cipher, slot_hash: SlotHash::new(slot_seed) }
+        Self { sections, cipher, slot_hash: SlotHash::new(slot_seed) }
     }
 
-    /// Replaces each of `rows`, which are in the catalog, with its position.
+    /// Replaces each of `rows`, which are in the catalog, with its position, which is in the same section.
     pub(crate) fn permute_rows(&self, rows: &mut [u32]) {
-        if self.row_count < MIN_STRATIFIED_ROWS {
+        let sections = self.sections;
+        if !sections.is_stratified() {
             return;
         }
-        self.apply_feistel_network(rows);
-        for row in rows {
-            while *row >= self.row_count {
-                self.apply_feistel_network(std::slice::from_mut(row));
+        // Each section permutes the integers below the smallest square that is at least its length.
+        let [radix, last_radix] =
+            [0, sections.row_count - 1].map(|row| (sections.locate_section(row).len() as u32 - 1).isqrt() + 1);
+        let select_domain = |&row: &u32| {
+            let tweak = sections.find_section(row);
+            Domain { tweak, radices: [if tweak + 1 == sections.count_sections() { last_radix } else { radix }; 2] }
+        };
+        let domains = Vec::from_iter(rows.iter().map(select_domain));
+        rows.iter_mut().for_each(|row| *row -= sections.locate_section(*row).start);
+        apply_feistel_network(&self.cipher, rows, &domains);
+        for (offset, domain) in rows.iter_mut().zip(domains) {
+            let section = sections.locate_rows(domain.tweak..domain.tweak + 1);
+            while *offset as usize >= section.len() {
+                apply_feistel_network(&self.cipher, std::slice::from_mut(offset), &[domain]);
             }
+            *offset += section.start;
         }
-    }
-
-    /// Returns the position of every row.
-    pub(crate) fn list_all_positions(&self) -> Vec<u32> {
-        let mut positions = Vec::from_iter(0..self.row_count);
-        positions.chunks_mut(TILE_ROWS).for_each(|rows| self.permute_rows(rows));
-        positions
-    }
-
-    /// Returns the slots of all nodes of the level at which a node has `leaves_per_node` leaves.
-    pub(crate) fn hash_level(&self, leaves_per_node: usize) -> Vec<Candidates> {
-        let nodes = Vec::from_iter(0..self.row_count.div_ceil(leaves_per_node as u32));
-        nodes.chunks(TILE_ROWS).flat_map(|nodes| self.hash_nodes(leaves_per_node, nodes)).collect()
     }
 
     /// Returns the slots of `nodes`, on the level at which a node has `leaves_per_node` leaves.
     pub(crate) fn hash_nodes(&self, leaves_per_node: usize, nodes: &[u32]) -> Vec<Candidates> {
-        if self.row_count < MIN_STRATIFIED_ROWS {
+        if !self.sections.is_stratified() {
             return self.slot_hash.hash_indices(nodes.iter().copied());
         }
-        let (row_count, leaves_per_node) = (u64::from(self.row_count), leaves_per_node as u64);
         let select_slots = |(&node, hash): (&u32, Block)| {
-            // A uniform point below the node, as a 32-bit fraction of the catalog.
-            let first_leaf = u64::from(node) * leaves_per_node;
-            let leaf_count = leaves_per_node.min(row_count - first_leaf);
-            let point = ((first_leaf << 32) + leaf_count * u64::from(hash as u32)) / row_count;
+            // A uniform point below the node, as a 32-bit fraction of its section.
+            let first_leaf = node * leaves_per_node as u32;
+            let section = self.sections.locate_section(first_leaf);
+            let (offset, leaf_count) =
+                (first_leaf - section.start, (section.end - first_leaf).min(leaves_per_node as u32));
+            let point =
+                ((u64::from(offset) << 32) + u64::from(leaf_count) * u64::from(hash as u32)) / section.len() as u64;
             Candidates::from_positions(std::array::from_fn(|table| {
                 let get_bit = |bit: usize| (point >> (32 - TABLE_COUNT * (POINT_BITS - bit) + table) & 1) << bit;
                 let high_bits: u64 = (0..POINT_BITS).map(get_bit).sum();
@@ -79,38 +76,22 @@ impl LeafOrder {
         };
         nodes.iter().zip(self.slot_hash.encrypt_indices(nodes.iter().copied())).map(select_slots).collect()
     }
-
-    /// Permutes the integers below the smallest square that is at least `row_count`.
-    fn apply_feistel_network(&self, values: &mut [u32]) {
-        let radix = (self.row_count - 1).isqrt() + 1;
-        let (mut high_digits, mut low_digits): (Vec<u32>, Vec<u32>) =
-            values.iter().map(|value| (value / radix, value % radix)).unzip();
-        for round in 0..FEISTEL_ROUND_COUNT as Block {
-            let mut blocks: Vec<Block> = low_digits.iter().map(|&digit| round << 32 | Block::from(digit)).collect();
-            self.cipher.encrypt(&mut blocks);
-            for (digit, block) in high_digits.iter_mut().zip(blocks) {
-                let sum = *digit + ((u128::from(block as u64) * u128::from(radix)) >> 64) as u32;
-                *digit = sum.min(sum.wrapping_sub(radix));
-            }
-            std::mem::swap(&mut high_digits, &mut low_digits);
-        }
-        for ((value, high), low) in values.iter_mut().zip(high_digits).zip(low_digits) {
-            *value = high * radix + low;
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sections::MIN_STRATIFIED_ROWS;
     use crate::slots::assign_slots;
 
     #[test]
-    fn every_row_has_its_own_position() {
-        for row_count in [MIN_STRATIFIED_ROWS - 1, MIN_STRATIFIED_ROWS, MIN_STRATIFIED_ROWS + 1, 257 * 257 - 1] {
-            let mut positions: Vec<u32> = (0..row_count).collect();
-            LeafOrder::new(row_count, &[1; 32]).permute_rows(&mut positions);
+    fn every_row_has_its_own_position_in_its_section() {
+        for row_count in [65_535, 65_536, 65_537, 257 * 257 - 1, 131_071, 131_072, 262_143] {
+            let (sections, mut positions) =
+                (Sections { row_count, section_rows: MIN_STRATIFIED_ROWS }, Vec::from_iter(0..row_count));
+            LeafOrder::new(sections, &[1; 32]).permute_rows(&mut positions);
             assert_eq!(positions.is_sorted(), row_count < MIN_STRATIFIED_ROWS);
+            assert!((0..).zip(&positions).all(|(row, position)| sections.locate_section(row).contains(position)));
             positions.sort_unstable();
             assert!(positions.into_iter().eq(0..row_count), "row_count={row_count}");
         }
@@ -120,12 +101,17 @@ mod tests {
     #[test]
     fn overloaded_runs_of_rows_fail_no_more_often_than_with_independent_slots() {
         const TRIAL_COUNT: u32 = 1000;
-        for (row_count, stride, leaves_per_node) in
-            [(1 << 16, 1, 1), (1 << 16, 128, 1), (200_000, 1, 4), (1 << 26, 1, 1)]
-        {
+        for (row_count, section_rows, stride, leaves_per_node) in [
+            (1 << 16, 1 << 26, 1, 1),
+            (1 << 16, 1 << 26, 128, 1),
+            (200_000, 1 << 26, 1, 4),
+            (1 << 26, 1 << 26, 1, 1),
+            (30_000_000, 1 << 16, 1, 1),
+            (30_000_000, 1 << 16, 1 << 16, 4),
+        ] {
             let (mut stratified_failures, mut independent_failures) = (0, 0);
             for trial in 0..TRIAL_COUNT {
-                let order = LeafOrder::new(row_count, &bytemuck::cast([trial; 8]));
+                let order = LeafOrder::new(Sections { row_count, section_rows }, &bytemuck::cast([trial; 8]));
                 let mut nodes: Vec<u32> = (0..342).map(|index| trial + index * stride).collect();
                 let independent_slots = order.slot_hash.hash_indices(nodes.iter().copied());
                 independent_failures += u32::from(assign_slots(&nodes, &independent_slots).is_err());

@@ -31,6 +31,19 @@ impl Candidates {
     }
 }
 
+/// The [`Candidates`] of consecutive nodes of one level.
+pub(crate) struct LevelCandidates {
+    pub(crate) first_node: usize,
+    pub(crate) candidates: Vec<Candidates>,
+}
+
+impl LevelCandidates {
+    #[inline]
+    pub(crate) fn get_node(&self, node: usize) -> Candidates {
+        self.candidates[node - self.first_node]
+    }
+}
+
 /// Maps the index of a row or of a node to its [`Candidates`].
 pub(crate) struct SlotHash(Cipher);
 

@@ -41,6 +41,7 @@ impl Kernel for SumFractions<'_> {
 /// Computes `1 / (point - row)` for each row, with one inversion (Montgomery's trick).
 pub(crate) struct ComputeWeights<'a> {
     pub(crate) point: u64,
+    pub(crate) first_row: usize,
     pub(crate) weights: &'a mut [u64],
 }
 
@@ -52,12 +53,12 @@ impl Kernel for ComputeWeights<'_> {
         let mut product = 1;
         for (row, weight) in self.weights.iter_mut().enumerate() {
             *weight = product;
-            product = reduce(V::multiply_carryless(product, self.point ^ row as u64));
+            product = reduce(V::multiply_carryless(product, self.point ^ (self.first_row + row) as u64));
         }
         let mut inverse = invert(product);
         for (row, weight) in self.weights.iter_mut().enumerate().rev() {
             *weight = reduce(V::multiply_carryless(*weight, inverse));
-            inverse = reduce(V::multiply_carryless(inverse, self.point ^ row as u64));
+            inverse = reduce(V::multiply_carryless(inverse, self.point ^ (self.first_row + row) as u64));
         }
     }
 }

@@ -65,10 +65,12 @@ fn have_equal_totals<T: Pod>(tables: &[T], lane_count: usize) -> bool {
 #[inline(never)]
 fn sum_buckets(table: &[u32], lane_count: usize) -> Vec<u32> {
     let mut total = vec![0_u32; lane_count];
-    for bucket in table.chunks(lane_count) {
-        total.iter_mut().zip(bucket).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
-    }
+    table.chunks(lane_count).for_each(|bucket| add_lanes(&mut total, bucket));
     total
+}
+
+pub(super) fn add_lanes(sums: &mut [u32], lanes: &[u32]) {
+    sums.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
 }
 
 /// Returns the inner product. Inlined, its unrolled copies take the compiler minutes to vectorize.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::RangeLimits;
 use super::buckets::{ProjectionWeights, RowSecret};
-use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, Interval, PROJECTION_COUNT};
+use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, PROJECTION_COUNT};
 use crate::memory_checksum::sum_parts;
 use crate::prg::{Cipher, context, derive_bytes};
 use crate::{Catalog, TILE_ROWS};
@@ -39,8 +39,6 @@ pub struct RangeChallenge {
     public_positions: Option<Vec<u32>>,
     cipher: Cipher,
     pub(super) weights: Box<ProjectionWeights>,
-    /// Empty without limits.
-    pub(super) intervals: Vec<Interval>,
     /// Added to both shares of each projection, so that a phone cannot choose their carries.
     pub(super) offsets: Vec<u32>,
     /// Of the other fields, when they were derived.
@@ -77,11 +75,9 @@ impl RangeChallenge {
         for (weight, byte) in lane_weights.iter_mut().zip(bytes) {
             *weight = WEIGHTS[usize::from(byte) % WEIGHTS.len()] as u32;
         }
-        let intervals = limits.map_or(Vec::new(), |limits| limits.list_intervals());
         let offsets = cipher.read_stream(stream::OFFSETS, 0..PROJECTION_COUNT);
         let catalog = catalog.clone();
-        let challenge =
-            Self { catalog, seed, limits, public_positions, cipher, weights, intervals, offsets, checksum: 0 };
+        let challenge = Self { catalog, seed, limits, public_positions, cipher, weights, offsets, checksum: 0 };
         Self { checksum: challenge.compute_checksum(), ..challenge }
     }
 
@@ -104,7 +100,7 @@ impl RangeChallenge {
             // One block depends on all round keys.
             &self.cipher.read_stream::<u8>(stream::OFFSETS, 0..16),
             bytemuck::bytes_of(&*self.weights),
-            bytemuck::cast_slice(&self.intervals),
+            bytemuck::cast_slice(self.limits.as_slice()),
             bytemuck::cast_slice(&self.offsets),
         ])
     }
@@ -116,7 +112,7 @@ impl RangeChallenge {
             &mut self.seed,
             bytemuck::cast_slice_mut(self.public_positions.as_deref_mut().unwrap_or_default()),
             bytemuck::bytes_of_mut(&mut *self.weights),
-            bytemuck::cast_slice_mut(&mut self.intervals),
+            bytemuck::cast_slice_mut(self.limits.as_mut_slice()),
             bytemuck::cast_slice_mut(&mut self.offsets),
         ]
     }

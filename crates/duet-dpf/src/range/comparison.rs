@@ -9,12 +9,12 @@ use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::RangeChallenge;
-use super::buckets::BucketSums;
 use super::limits::RESIDUE_COUNT;
+use super::projections::Projections;
 use super::transfers::{
     TransferKey, TransferSeed, derive_transfer_seed, expand_helper_keys, expand_key_indices, expand_keys,
 };
+use super::{RangeChallenge, RangeLimits};
 use crate::error::check_length;
 use crate::prg::{Block, Cipher, context, derive_bytes};
 use crate::{Error, Party, UpdateKey};
@@ -65,36 +65,50 @@ enum Domain {
     Label = 1,
 }
 
-impl Comparison {
-    /// `sums` are the buckets of `key`, which only a challenge with limits has.
-    pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey, sums: Option<&BucketSums>) -> Self {
-        let (mut upload_secret, mut zero_tag) = ([0; 32], 0_u32);
+/// The inputs of a [`Comparison`] that depend on no leaf.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ComparisonInputs {
+    is_leader: bool,
+    limits: Option<RangeLimits>,
+    fingerprint: [u8; 16],
+    upload_secret: [u8; 32],
+    transfer_seed: TransferSeed,
+    key_offsets: Vec<TransferKey>,
+}
+
+impl ComparisonInputs {
+    pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey) -> Self {
+        let (mut upload_secret, is_leader) = ([0; 32], key.party == Party::Leader);
         derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.get_leaf_nonce()], &mut upload_secret);
-        let (mut quotients, mut previous_quotients, mut key_offsets) = (Vec::new(), Vec::new(), Vec::new());
-        if let Some(sums) = sums {
-            let zero_sums = sums.list_zero_sums();
-            let inputs = [&upload_secret, bytemuck::cast_slice(&zero_sums)];
-            derive_bytes(context::ZERO_TAG, &inputs, bytemuck::bytes_of_mut(&mut zero_tag));
-            quotients = sums.project(&challenge.weights);
-            for ((value, interval), offset) in quotients.iter_mut().zip(&challenge.intervals).zip(&challenge.offsets) {
-                let start = if key.party == Party::Leader { interval.start } else { 0 };
-                *value = interval.compute_quotient(value.wrapping_add(*offset).wrapping_sub(start));
-            }
-            if key.party == Party::Leader {
-                let quotients = challenge.intervals.iter().zip(&quotients);
-                previous_quotients.extend(quotients.map(|(interval, &quotient)| interval.decrement_quotient(quotient)));
-                key_offsets = bytemuck::pod_collect_to_vec(key.get_transfer_offsets());
-            }
-        }
+        let key_offsets = if is_leader && challenge.has_limits() { key.get_transfer_offsets() } else { &[] };
         Self {
+            is_leader,
+            limits: challenge.limits,
             fingerprint: challenge.get_fingerprint(),
             upload_secret,
-            zero_tag,
             transfer_seed: derive_transfer_seed(key.get_leaf_nonce(), key.get_root()),
-            quotients,
-            previous_quotients,
-            key_offsets,
+            key_offsets: bytemuck::pod_collect_to_vec(key_offsets),
         }
+    }
+}
+
+impl Comparison {
+    pub(crate) fn new(
+        inputs: &ComparisonInputs,
+        Projections { values: mut quotients, zero_sums }: Projections,
+    ) -> Self {
+        let ComparisonInputs { is_leader, limits, fingerprint, upload_secret, transfer_seed, key_offsets } =
+            inputs.clone();
+        let (mut zero_tag, mut previous_quotients) = (0_u32, Vec::new());
+        if let Some(limits) = limits {
+            let inputs = [&upload_secret, bytemuck::cast_slice(&zero_sums)];
+            derive_bytes(context::ZERO_TAG, &inputs, bytemuck::bytes_of_mut(&mut zero_tag));
+            for (value, interval) in quotients.iter_mut().zip(limits.list_intervals()) {
+                *value = interval.compute_quotient(value.wrapping_sub(if is_leader { interval.start } else { 0 }));
+                previous_quotients.extend(is_leader.then(|| interval.decrement_quotient(*value)));
+            }
+        }
+        Self { fingerprint, upload_secret, zero_tag, transfer_seed, quotients, previous_quotients, key_offsets }
     }
 
     pub(crate) fn create_choices(&self) -> RangeChoices {

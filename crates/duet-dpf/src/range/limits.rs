@@ -47,7 +47,8 @@ pub(crate) const RESIDUE_COUNT: usize = 3;
 /// Bounds on each row of an honest upload, in lane values. Lane 67 of such a row is zero.
 ///
 /// A bound above [`MAX`](Self::MAX) counts as that value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub struct RangeLimits {
     /// The Euclidean norm of lanes 0 to 63.
     pub embedding_norm: u32,
@@ -95,8 +96,7 @@ impl RangeLimits {
 }
 
 /// The values that an honest projection can have, modulo 2^32.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy)]
 pub(super) struct Interval {
     pub(super) start: u32,
     /// The number of quotients. It is the largest multiple of [`RESIDUE_COUNT`] at which one spans the interval.

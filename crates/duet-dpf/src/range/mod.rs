@@ -8,19 +8,21 @@ mod challenge;
 mod comparison;
 mod limits;
 mod plaintext;
+mod projections;
 mod transfers;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(crate) use self::buckets::{BucketSums, RowSecret};
 pub use self::challenge::{CheckedRows, RangeChallenge};
-pub(crate) use self::comparison::Comparison;
+pub(crate) use self::comparison::{Comparison, ComparisonInputs};
 pub use self::comparison::{RangeAnswer, RangeChoices};
 pub use self::limits::RangeLimits;
 pub(crate) use self::limits::{
     ACTIVITY_BUCKETS, ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, EMBEDDING_BUCKETS, EMBEDDING_TABLES, SCALAR_BUCKETS,
     SCALAR_TABLES,
 };
+pub(crate) use self::projections::Projections;
 pub(crate) use self::transfers::{DEALT_BYTES, deal_transfers};
 
 /// The result of both checks of an upload.

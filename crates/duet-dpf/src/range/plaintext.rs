@@ -3,7 +3,7 @@
 use bytemuck::Zeroable;
 use rand::{Rng, RngExt};
 
-use super::buckets::BucketSums;
+use super::buckets::{BucketSums, add_lanes};
 use super::{ACTIVITY_RUN_LENGTH, RangeChallenge, Verdict};
 use crate::proof::DEGREE;
 use crate::{EMBEDDING_LANE_COUNT, LANE_COUNT, MAX_ROWS, Row};
@@ -28,7 +28,8 @@ impl RangeChallenge {
 
     fn test_projections(&self, rows: &[(u32, Row)], rng: &mut dyn Rng) -> bool {
         let sums = self.sum_rows(rows);
-        let mut projections = self.intervals.iter().zip(sums.project(&self.weights)).zip(&self.offsets);
+        let intervals = self.limits.map_or(Vec::new(), |limits| limits.list_intervals());
+        let mut projections = intervals.iter().zip(sums.project(&self.weights)).zip(&self.offsets);
         sums.list_zero_sums().iter().all(|&sum| sum == 0)
             && projections.all(|((interval, projection), offset)| {
                 let helper_share = rng.random::<u32>().wrapping_add(*offset);
@@ -64,10 +65,6 @@ impl RangeChallenge {
         }
         sums
     }
-}
-
-fn add_lanes(sums: &mut [u32], lanes: &[u32]) {
-    sums.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use super::Layout;
+use crate::catalog_range::locate_offsets;
 use crate::kernels::{Chunk, ReadTotals, convert_totals};
 use crate::memory_pool::PooledMemory;
 use crate::{Backend, Sign, count_total_bytes};
@@ -29,9 +30,9 @@ impl Accumulator {
     /// Returns the encoded totals of the evaluated rows among `rows`; see [`RowTotal`](crate::RowTotal).
     ///
     /// # Panics
-    /// If `rows` extends beyond the catalog.
+    /// If `rows` extends beyond the range.
     pub fn read_totals(&self, rows: Range<u32>) -> Vec<u8> {
-        let rows = rows.start as usize..rows.end as usize;
+        let rows = locate_offsets(&self.layout.rows, rows);
         let (widths, locations) = (&self.layout.get_widths()[rows.clone()], &self.layout.locations[rows]);
         let mut totals = Vec::with_capacity(count_total_bytes(widths));
         Backend::detect().run_kernel(ReadTotals { memory: &self.memory, widths, locations, output: &mut totals });

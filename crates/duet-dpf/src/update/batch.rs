@@ -12,10 +12,11 @@ use crate::kernels::{
     add_key_buckets, count_bucket_blocks,
 };
 use crate::memory_checksum::sum_words;
+use crate::partial_check::RangeTerms;
 use crate::pool::Pool;
-use crate::prg::Block;
-use crate::range::{BucketSums, Comparison};
-use crate::{Backend, Challenge, CheckState, Error, RangeChallenge, Sign};
+use crate::prg::{Block, context, derive_key};
+use crate::range::{BucketSums, ComparisonInputs, Projections};
+use crate::{Backend, Challenge, Error, PartialCheck, RangeChallenge, Sign};
 
 /// The memory that passes reuse.
 #[derive(Default)]
@@ -64,8 +65,8 @@ impl Batch<'_> {
         self.verify_keys()
     }
 
-    /// Returns the state of each key of each group.
-    pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<CheckState>, Error> {
+    /// Returns the range's terms for each key of each group.
+    pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<PartialCheck>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
         let has_limits = challenges.ranges.iter().any(|ranges| ranges[0].has_limits());
         let bucket_blocks = if has_limits { count_bucket_blocks(group_size) } else { 0 };
@@ -77,7 +78,7 @@ impl Batch<'_> {
                     (*leaf_sums, *buckets) = (vec![[0; 2]; group_count * group_size], buffers.buckets.take_value());
                     buckets.reserve(group_count * bucket_blocks).fill(0);
                 }
-                let (weights, chunk) = (challenges.sparsity.get_weight_pairs(), kernel.chunk);
+                let (weights, chunk) = (challenges.sparsity.get_weight_pairs(kernel.chunk.first_leaf), kernel.chunk);
                 let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
                 let check = Some(ChunkCheck {
                     weights,
@@ -100,8 +101,19 @@ impl Batch<'_> {
                     add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, sums);
                 }
             }
-            let comparison = Comparison::new(challenge, key, sums.as_ref());
-            let state = challenges.sparsity.start_check(backend, key, leaf_sums, comparison);
+            let (sparsity, rows) = (challenges.sparsity, challenges.sparsity.get_rows());
+            let (elements, is_first) = (sparsity.get_elements(), rows.start == 0);
+            let id_parts =
+                [bytemuck::bytes_of(&elements), &challenge.get_fingerprint(), key.get_leaf_nonce(), key.get_root()];
+            let state = PartialCheck::new(RangeTerms {
+                rows,
+                catalog_row_count: challenge.get_row_count() as u32,
+                check_id: derive_key(context::CHECK_ID, &id_parts.concat()),
+                leaf_sum: sparsity.fold_leaf_sums(leaf_sums),
+                projections: sums.as_ref().map(|sums| Projections::new(challenge, sums, is_first)).unwrap_or_default(),
+                key_terms: is_first
+                    .then(|| (sparsity.evaluate_proof(backend, key), ComparisonInputs::new(challenge, key))),
+            });
             let is_consistent = sums.as_ref().is_none_or(BucketSums::is_consistent);
             is_consistent.then_some(state).ok_or(Error::DamagedMemory("the range check's sums"))
         };
@@ -162,7 +174,7 @@ impl BatchChallenges<'_> {
     /// Returns the term of `chunk` in [`PartialSums::input_sums`].
     fn sum_chunk_inputs(&self, chunk: &Chunk) -> [u64; 2] {
         let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
-        let candidates = &self.tree_index.get_leaf_candidates()[positions.clone()];
+        let candidates = self.tree_index.get_leaf_candidates(positions.clone());
         [self.sparsity.sum_weights(positions), sum_words(bytemuck::cast_slice(candidates))]
     }
 
@@ -179,8 +191,9 @@ impl BatchChallenges<'_> {
     /// Returns the length of each run of groups with one challenge, and its secrets unless it has no limits.
     fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
         let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
+        let candidates = self.tree_index.get_leaf_candidates(positions.clone());
         let create_leaf = |(position, secret): (usize, _)| {
-            CheckedLeaf::new(position - chunk.first_leaf, self.tree_index.get_leaf_candidates()[position], secret)
+            CheckedLeaf::new(position - chunk.first_leaf, candidates[position - chunk.first_leaf], secret)
         };
         let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
             first_buckets: challenge.list_first_buckets(positions.clone()),

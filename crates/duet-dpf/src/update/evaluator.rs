@@ -1,5 +1,6 @@
 //! The operators' entry point for update keys, which divides them into batches.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fmt, io};
 
@@ -9,15 +10,16 @@ use super::{Accumulator, Layout, UpdateKey};
 use crate::kernels::{GroupFormat, KeyKind};
 use crate::memory_pool::MemoryPool;
 use crate::{
-    Backend, Catalog, Challenge, CheckState, Error, RangeChallenge, Row, RowTotal, Sign, UPDATE_BATCH_SIZE, Width,
+    Backend, Catalog, CatalogRange, Challenge, CheckState, Error, PartialCheck, RangeChallenge, Row, RowTotal, Sign,
+    UPDATE_BATCH_SIZE, Width,
 };
 
-/// Evaluates update keys over the rows of one catalog. Build it once and share it between threads.
+/// Evaluates update keys over the rows of one range, or of a whole catalog. Build it once and share it between threads.
 ///
 /// Its methods expect keys that were decoded for the same catalog. No branch and no memory address depends on a seed or
 /// a control bit. The addresses of the range check's buckets depend on its challenge.
 pub struct Evaluator {
-    catalog: Catalog,
+    range: CatalogRange,
     backend: Backend,
     tree_index: OnceLock<TreeIndex>,
     /// Selects every row, for checks without an accumulator. It is that of the last check with one, to save its memory.
@@ -31,11 +33,12 @@ impl Evaluator {
     ///
     /// # Panics
     /// If this processor does not support `backend`.
-    pub fn new(catalog: Catalog, backend: Backend) -> Self {
+    pub fn new(range: impl Into<CatalogRange>, backend: Backend) -> Self {
         backend.assert_supported();
+        let range = range.into();
         Self {
-            memory_pool: MemoryPool::new(&catalog),
-            catalog,
+            memory_pool: MemoryPool::new(&range),
+            range,
             backend,
             tree_index: OnceLock::new(),
             check_layout: Mutex::default(),
@@ -45,7 +48,12 @@ impl Evaluator {
 
     /// Returns the catalog.
     pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+        self.range.catalog()
+    }
+
+    /// Returns the rows that are evaluated.
+    pub fn get_range(&self) -> &CatalogRange {
+        &self.range
     }
 
     /// Returns the back end.
@@ -60,7 +68,7 @@ impl Evaluator {
 
     /// Derives the challenge of the sparsity check from the operators' shared secret `verify_key`.
     pub fn prepare_challenge(&self, verify_key: &[u8; 32]) -> Challenge {
-        Challenge::derive(verify_key, self.catalog.row_count() as usize, self.backend)
+        Challenge::derive(verify_key, self.range.rows(), self.backend)
     }
 
     /// Plans a pass that evaluates each row at its width, or not at all if that is `None`.
@@ -68,18 +76,19 @@ impl Evaluator {
     /// The cost of a pass is proportional to its rows. The first call also indexes the tree, in 10 bytes a row.
     ///
     /// # Panics
-    /// If `widths` does not have one element for each row of the catalog.
+    /// If `widths` does not have one element for each row of the range.
     pub fn create_layout(&self, widths: Vec<Option<Width>>) -> Layout {
-        self.assert_row_count("widths", widths.len());
+        let (actual, expected) = (widths.len(), self.range.row_count() as usize);
+        assert!(actual == expected, "widths has {actual} rows, but the range has row_count={expected}");
         Layout::new(self.create_format(), self.get_tree_index(), widths, self.memory_pool.clone())
     }
 
     /// Returns the sum of the shares of `keys` for every row at 32 bits, which is the simplest way to evaluate a few keys.
     pub fn sum_shares(&self, keys: &[&UpdateKey]) -> io::Result<Vec<Row>> {
-        let (row_count, width) = (self.catalog.row_count(), Width::Bits32);
+        let (row_count, width) = (self.range.row_count(), Width::Bits32);
         let mut accumulator = Accumulator::new(self.create_layout(vec![Some(width); row_count as usize]).into())?;
         self.accumulate(keys, Sign::Plus, &mut accumulator).map_err(io::Error::other)?;
-        let totals = accumulator.read_totals(0..row_count);
+        let totals = accumulator.read_totals(self.range.rows());
         Ok(totals.chunks(width.get_total_bytes()).map(|bytes| RowTotal::decode(width, bytes).lanes).collect())
     }
 
@@ -91,7 +100,7 @@ impl Evaluator {
     /// [`Error::DamagedKey`] or [`Error::DamagedMemory`] if an input has changed in memory. The caller must then discard
     /// `accumulator`: the other operator could reproduce the error, and would learn where it does not cancel.
     pub fn accumulate(&self, keys: &[&UpdateKey], sign: Sign, accumulator: &mut Accumulator) -> Result<(), Error> {
-        self.assert_row_count("accumulator", accumulator.get_layout().get_widths().len());
+        self.assert_rows("accumulator", accumulator.get_layout().rows.clone());
         accumulator.get_layout().verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         let add_keys = |keys: &[&UpdateKey], accumulator: &mut Accumulator| {
@@ -110,24 +119,40 @@ impl Evaluator {
         add_keys(&current_keys, accumulator)
     }
 
-    /// Starts both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
+    /// Like [`check_range`](Self::check_range), for an evaluator of the whole catalog.
+    pub fn check_keys(
+        &self,
+        challenge: &Challenge,
+        keys: &[(&UpdateKey, &RangeChallenge)],
+        accumulator: Option<&mut Accumulator>,
+    ) -> Result<Vec<CheckState>, Error> {
+        self.check_range(challenge, keys, accumulator)?.chunks(1).map(CheckState::combine).collect()
+    }
+
+    /// Computes the range's terms in both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
     /// `rayon` thread pool. Keys whose range challenges have limits share a vector only if the challenge is the same.
     ///
     /// # Errors
     /// As for [`accumulate`](Self::accumulate).
     ///
     /// # Panics
-    /// If the layout of `accumulator` does not select every row, or a key is one that only [`UpdateKey::decode_stored`] accepts.
-    pub fn check_keys(
+    /// If the layout of `accumulator` does not select every row, or a key has format version 2. The range with row 0
+    /// also needs the leader's whole secret share, which [`UpdateKey::decode_stored`] does not take.
+    pub fn check_range(
         &self,
         challenge: &Challenge,
         keys: &[(&UpdateKey, &RangeChallenge)],
         mut accumulator: Option<&mut Accumulator>,
-    ) -> Result<Vec<CheckState>, Error> {
-        self.assert_row_count("challenge", challenge.get_row_count());
+    ) -> Result<Vec<PartialCheck>, Error> {
+        self.assert_rows("challenge", challenge.get_rows());
         for (key, range_challenge) in keys {
-            assert!(key.has_correlations(), "a stored key without its proof or its transfers cannot be checked");
-            self.assert_row_count("range challenge", range_challenge.get_row_count());
+            let can_check = if self.range.rows().start == 0 { key.has_correlations() } else { !key.is_version_2() };
+            assert!(can_check, "a stored key without its proof or its transfers cannot be checked");
+            assert_eq!(
+                range_challenge.get_row_count(),
+                self.catalog().row_count() as usize,
+                "a range challenge has another row_count"
+            );
         }
         let layout = self.select_check_layout(accumulator.as_deref());
         layout.verify_source()?;
@@ -160,37 +185,37 @@ impl Evaluator {
     /// Returns the layout of `accumulator`, or any layout with every row.
     fn select_check_layout(&self, accumulator: Option<&Accumulator>) -> Arc<Layout> {
         if let Some(layout) = accumulator.map(Accumulator::get_layout) {
-            self.assert_row_count("accumulator", layout.get_widths().len());
+            self.assert_rows("accumulator", layout.rows.clone());
             assert!(layout.selects_every_row, "the sparsity check needs a layout with every row");
             return self.lock_check_layout().insert(layout.clone()).clone();
         }
-        let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.catalog.row_count() as usize]);
+        let create_layout = || self.create_layout(vec![Some(Width::Bits8); self.range.row_count() as usize]);
         let layout = self.lock_check_layout().clone();
         let layout = layout.unwrap_or_else(|| Arc::new(create_layout()));
         self.lock_check_layout().get_or_insert(layout).clone()
     }
 
     fn create_format(&self) -> GroupFormat<'_> {
-        GroupFormat::new(&self.catalog, KeyKind::Update, self.backend)
+        GroupFormat::new(self.catalog(), KeyKind::Update, self.backend)
     }
 
     fn get_tree_index(&self) -> &TreeIndex {
-        self.tree_index.get_or_init(|| TreeIndex::new(&self.catalog))
+        self.tree_index.get_or_init(|| TreeIndex::new(&self.range))
     }
 
     fn lock_check_layout(&self) -> MutexGuard<'_, Option<Arc<Layout>>> {
         self.check_layout.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn assert_row_count(&self, argument: &str, actual: usize) {
-        let expected = self.catalog.row_count() as usize;
-        assert!(actual == expected, "{argument} has {actual} rows, but the catalog has row_count={expected}");
+    fn assert_rows(&self, argument: &str, actual: Range<u32>) {
+        let expected = self.range.rows();
+        assert!(actual == expected, "{argument} has rows={actual:?}, but the evaluator has rows={expected:?}");
     }
 }
 
 impl fmt::Debug for Evaluator {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Evaluator").field("catalog", &self.catalog).field("backend", &self.backend).finish()
+        formatter.debug_struct("Evaluator").field("range", &self.range).field("backend", &self.backend).finish()
     }
 }
 

@@ -1,21 +1,23 @@
 //! The plan of one pass: which nodes and leaves are expanded, and where each row's total is kept.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::kernels::{Chunk, GroupFormat, Location, MAX_SUBTREE_LEAVES, SubtreePlanner, TILE_LEAVES, pad_entries};
 use crate::memory_checksum::{sum_parts, sum_words};
 use crate::memory_pool::MemoryPool;
 use crate::prg::BLOCK_BYTES;
-use crate::slots::Candidates;
+use crate::slots::{Candidates, LevelCandidates};
 use crate::update::HEAD_BLOCK;
-use crate::{Catalog, Error, TILE_ROWS, Width, count_total_bytes};
+use crate::{CatalogRange, Error, Width, count_total_bytes};
 
 /// The totals of a chunk with the mean width, and those of the next one, stay in the L2 cache while all keys pass by.
 const MAX_CHUNK_BYTES: usize = 320 << 10;
 
 /// The width of each row in one pass, prepared for the kernels. It takes about 20 bytes a row.
 pub struct Layout {
+    pub(super) rows: Range<u32>,
     widths: Vec<Option<Width>>,
     /// In the order of the leaves. Their totals are consecutive in an accumulator.
     pub(super) chunks: Vec<Chunk>,
@@ -27,11 +29,13 @@ pub struct Layout {
     pub(super) memory_pool: Arc<MemoryPool>,
 }
 
-/// The position of every row and the slots of every node, which all layouts of a catalog share.
+/// The position of every row and the slots of every node, which all layouts of a range share.
 pub(super) struct TreeIndex {
+    rows: Range<u32>,
+    /// By row. They count from the start of the range, like the indices of all arrays by row or by position.
     positions: Vec<u32>,
-    /// For each level and node.
-    candidates: Vec<Vec<Candidates>>,
+    /// For each level.
+    candidates: Vec<LevelCandidates>,
     /// Of the other fields.
     checksum: u64,
     /// Of the candidates of the leaves, which every check reads.
@@ -52,11 +56,13 @@ impl Layout {
         let selects_every_row = !widths.contains(&None);
         let mut builder = ChunkBuilder {
             planner: SubtreePlanner { format, candidates: &index.candidates, is_dense: selects_every_row },
+            first_position: index.rows.start,
             leaf_widths: &leaf_widths,
             locations: vec![Location::default(); widths.len()],
             byte_count: 0,
         };
-        let leaves: Vec<u32> = (0..).zip(&leaf_widths).filter_map(|(leaf, width)| width.and(Some(leaf))).collect();
+        let leaves: Vec<u32> =
+            index.rows.clone().zip(&leaf_widths).filter_map(|(leaf, width)| width.and(Some(leaf))).collect();
         let mean_bytes = count_total_bytes(&widths).checked_div(leaves.len()).unwrap_or(1);
         let chunk_leaves = MAX_SUBTREE_LEAVES.min(1 << (MAX_CHUNK_BYTES / mean_bytes).ilog2());
         let chunks = leaves.chunks(chunk_leaves).map(|leaves| builder.build_chunk(leaves)).collect();
@@ -66,10 +72,10 @@ impl Layout {
         };
         let locations = index.positions.iter().zip(&widths).map(locate_row).collect();
         let has_intact_source = index.compute_checksum() == index.checksum;
-        Self { selects_every_row, has_intact_source, widths, chunks, locations, memory_pool }
+        Self { rows: index.rows.clone(), selects_every_row, has_intact_source, widths, chunks, locations, memory_pool }
     }
 
-    /// Returns the width of each row of the catalog. A row with `None` is not evaluated.
+    /// Returns the width of each row of the range. A row with `None` is not evaluated.
     pub fn get_widths(&self) -> &[Option<Width>] {
         &self.widths
     }
@@ -91,36 +97,44 @@ impl fmt::Debug for Layout {
 }
 
 impl TreeIndex {
-    /// Returns the payload slots of each position.
-    pub(super) fn get_leaf_candidates(&self) -> &[Candidates] {
-        self.candidates.last().expect("a tree has leaves")
+    /// Returns the payload slots of `positions`.
+    pub(super) fn get_leaf_candidates(&self, positions: Range<usize>) -> &[Candidates] {
+        let leaves = self.candidates.last().expect("a tree has leaves");
+        &leaves.candidates[positions.start - leaves.first_node..][..positions.len()]
     }
 
-    pub(super) fn new(catalog: &Catalog) -> Self {
-        let (shape, order) = (catalog.update_shape(), catalog.get_leaf_order());
-        let hash_level = |level| order.hash_level(shape.count_leaves_per_node(level));
-        let leaves = Vec::from_iter(0..catalog.row_count());
-        let leaves = leaves.chunks(TILE_ROWS).flat_map(|leaves| catalog.get_payload_hash().hash_leaves(leaves));
-        let candidates = (0..shape.level_count() - 1).map(hash_level).chain([leaves.collect()]).collect();
-        let index = Self { positions: order.list_all_positions(), candidates, checksum: 0, leaf_checksum: 0 };
-        let leaf_checksum = sum_words(bytemuck::cast_slice(index.get_leaf_candidates()));
-        Self { checksum: index.compute_checksum(), leaf_checksum, ..index }
+    pub(super) fn new(range: &CatalogRange) -> Self {
+        let (shape, leaves) = (range.catalog().update_shape(), range.hash_leaves());
+        let leaf_checksum = sum_words(bytemuck::cast_slice(&leaves.candidates));
+        let hash_level = |level| range.hash_level(shape.count_leaves_per_node(level));
+        let candidates = (0..shape.level_count() - 1).map(hash_level).chain([leaves]).collect();
+        let index = Self {
+            rows: range.rows(),
+            positions: range.list_position_offsets(),
+            candidates,
+            checksum: 0,
+            leaf_checksum,
+        };
+        Self { checksum: index.compute_checksum(), ..index }
     }
 
     fn compute_checksum(&self) -> u64 {
-        let candidates = self.candidates.iter().map(|level| bytemuck::cast_slice(level));
-        sum_parts(candidates.chain([bytemuck::cast_slice(&self.positions)]))
+        let levels = self.candidates.iter();
+        let parts =
+            levels.flat_map(|level| [bytemuck::bytes_of(&level.first_node), bytemuck::cast_slice(&level.candidates)]);
+        sum_parts(parts.chain([bytemuck::cast_slice(&self.positions)]))
     }
 
     /// Returns the candidates of `level`, so that a test can simulate a hardware error.
     #[cfg(test)]
     pub(super) fn get_level_mut(&mut self, level: usize) -> &mut [u8] {
-        bytemuck::cast_slice_mut(&mut self.candidates[level])
+        bytemuck::cast_slice_mut(&mut self.candidates[level].candidates)
     }
 }
 
 struct ChunkBuilder<'a> {
     planner: SubtreePlanner<'a>,
+    first_position: u32,
     /// By position.
     leaf_widths: &'a [Option<Width>],
     /// By position.
@@ -139,11 +153,12 @@ impl ChunkBuilder<'_> {
             let mut count = 0;
             for (index, &leaf) in leaves.iter().enumerate() {
                 indices[count] = index;
-                count += usize::from(self.leaf_widths[leaf as usize] == Some(width));
+                count += usize::from(self.leaf_widths[(leaf - self.first_position) as usize] == Some(width));
             }
             for tile in indices[..count].chunks(TILE_LEAVES) {
                 for (index_in_tile, &index) in tile.iter().enumerate() {
-                    self.locations[leaves[index] as usize] = Location::new(self.byte_count, index_in_tile);
+                    self.locations[(leaves[index] - self.first_position) as usize] =
+                        Location::new(self.byte_count, index_in_tile);
                 }
                 self.byte_count += TILE_LEAVES * width.get_total_bytes();
             }

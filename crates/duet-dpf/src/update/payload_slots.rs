@@ -4,8 +4,10 @@
 //! those, they are never all equal for two leaves, which the failure bound of the [forests](super::forests) needs.
 //! `docs/keys.md` derives it.
 
-use crate::positions::{LeafOrder, MIN_STRATIFIED_ROWS};
+use crate::feistel::{Domain, apply_feistel_network};
+use crate::positions::LeafOrder;
 use crate::prg::{Block, Cipher, context};
+use crate::sections::Sections;
 use crate::slots::{Candidates, TABLE_COUNT, TABLE_SIZE};
 
 /// The table and the radix of each digit of a **segment** of the curve, most significant first. The last table has one
@@ -27,6 +29,9 @@ const DIGITS: [(usize, u32); 13] = [
 ];
 const LAST_TABLE_RADIX: u32 = 7;
 const SEGMENT_COUNT: u32 = (TABLE_SIZE as u32).pow(3) * LAST_TABLE_RADIX;
+/// A **block** is the segments that differ only in their digits of radix 11. Every section has leaves in every block.
+const BLOCK_SEGMENTS: u32 = 11 * 11 * 11;
+const BLOCK_COUNT: u32 = SEGMENT_COUNT / BLOCK_SEGMENTS;
 /// Gives the last table 91 slots. With 90, an assignment would fail with probability up to 2^-39.
 const MIN_SEGMENT_LENGTH: u32 = 13;
 /// The rows of a catalog that has no permutation take their positions in a catalog of this size.
@@ -35,20 +40,21 @@ const SUBSTITUTE_ROW_COUNT: u32 = 1 << 22;
 pub(crate) struct PayloadHash {
     cipher: Cipher,
     substitute_order: Option<LeafOrder>,
-    position_count: u32,
+    /// Those of the catalog or of its substitute.
+    sections: Sections,
     /// At least the number of positions that can fall into one segment.
     segment_length: u32,
 }
 
 impl PayloadHash {
-    pub(crate) fn new(row_count: u32, slot_seed: &[u8; 32]) -> Self {
-        let is_small = row_count < MIN_STRATIFIED_ROWS;
-        let position_count = if is_small { SUBSTITUTE_ROW_COUNT } else { row_count };
+    pub(crate) fn new(sections: Sections, slot_seed: &[u8; 32]) -> Self {
+        let is_small = !sections.is_stratified();
+        let sections = if is_small { Sections::new_single(SUBSTITUTE_ROW_COUNT) } else { sections };
         Self {
             cipher: Cipher::derive(context::PAYLOAD_SLOT_KEY, slot_seed),
-            substitute_order: is_small.then(|| LeafOrder::new(position_count, slot_seed)),
-            position_count,
-            segment_length: MIN_SEGMENT_LENGTH.max(position_count.div_ceil(SEGMENT_COUNT) + 1),
+            substitute_order: is_small.then(|| LeafOrder::new(sections, slot_seed)),
+            sections,
+            segment_length: MIN_SEGMENT_LENGTH.max(sections.row_count.div_ceil(SEGMENT_COUNT) + 1),
         }
     }
 
@@ -62,14 +68,47 @@ impl PayloadHash {
         if let Some(order) = &self.substitute_order {
             order.permute_rows(&mut positions);
         }
+        match self.sections.count_sections() {
+            1 => self.shuffle_segments(positions),
+            _ => self.shuffle_blocks(&positions),
+        }
+    }
+
+    /// Divides the section of each of `positions` into `part_count` equal parts, and returns that of a random point in the leaf.
+    fn draw_parts(&self, positions: &[u32], part_count: u32) -> Vec<u32> {
         let mut hashes = Vec::from_iter(positions.iter().copied().map(Block::from));
         self.cipher.encrypt(&mut hashes);
-        let select_segment = |(&position, &hash): (&u32, &Block)| {
-            let offset = draw_digit(&mut (hash as u64), SEGMENT_COUNT);
-            ((u64::from(position) * u64::from(SEGMENT_COUNT) + u64::from(offset)) / u64::from(self.position_count))
+        let select_part = |(&position, hash): (&u32, Block)| {
+            let (section, offset) =
+                (self.sections.locate_section(position), draw_digit(&mut (hash as u64), part_count));
+            ((u64::from(position - section.start) * u64::from(part_count) + u64::from(offset)) / section.len() as u64)
                 as u32
         };
-        let segments = Vec::from_iter(positions.iter().zip(&hashes).map(select_segment));
+        positions.iter().zip(hashes).map(select_part).collect()
+    }
+
+    /// Numbers the leaves that can fall into a block, section after section, and permutes them among the block's cells.
+    fn shuffle_blocks(&self, positions: &[u32]) -> Vec<Candidates> {
+        let count_indices = |section_rows: u32| section_rows.div_ceil(BLOCK_COUNT) + 1;
+        let get_index = |&position: &u32| {
+            let section = self.sections.locate_section(position);
+            self.sections.find_section(position) * count_indices(self.sections.section_rows)
+                + (position - section.start) % count_indices(section.len() as u32)
+        };
+        let (mut cells, blocks) =
+            (Vec::from_iter(positions.iter().map(get_index)), self.draw_parts(positions, BLOCK_COUNT));
+        let radices = [BLOCK_SEGMENTS / 11, 11 * self.segment_length];
+        let domains = Vec::from_iter(blocks.iter().map(|block| Domain { tweak: block + 1, radices }));
+        apply_feistel_network(&self.cipher, &mut cells, &domains);
+        let select_slots = |(block, cell): (u32, u32)| {
+            self.split_digits(block * BLOCK_SEGMENTS + cell / self.segment_length, cell % self.segment_length)
+        };
+        blocks.into_iter().zip(cells).map(select_slots).collect()
+    }
+
+    /// Permutes the leaves of a single section that can fall into a segment among the segment's cells.
+    fn shuffle_segments(&self, positions: Vec<u32>) -> Vec<Candidates> {
+        let segments = self.draw_parts(&positions, SEGMENT_COUNT);
         let mut hashes = Vec::from_iter(segments.iter().map(|&segment| 1 << 32 | Block::from(segment)));
         self.cipher.encrypt(&mut hashes);
         let select_slots = |((position, segment), hash): ((u32, u32), Block)| {
@@ -118,12 +157,30 @@ mod tests {
     #[test]
     fn no_two_leaves_have_the_same_slots() {
         for row_count in [65_535, 2_000_000, 12 * SEGMENT_COUNT - 1, 12 * SEGMENT_COUNT + 1, MAX_CATALOG_ROWS] {
-            let (hash, positions) =
-                (PayloadHash::new(row_count, &[1; 32]), Vec::from_iter(row_count - 65_535..row_count));
+            let (hash, positions) = (
+                PayloadHash::new(Sections::new_single(row_count), &[1; 32]),
+                Vec::from_iter(row_count - 65_535..row_count),
+            );
             let list_slots = |leaf: &Candidates| [0, 1, 2, 3].map(|table| leaf.get_slot(table));
             let slots: HashSet<_> = hash.hash_leaves(&positions).iter().map(list_slots).collect();
             assert_eq!(slots.len(), positions.len(), "row_count={row_count}");
             assert_eq!(slots.iter().flatten().max(), Some(&(hash.count_slots() - 1)), "row_count={row_count}");
+        }
+    }
+
+    /// The first leaves of all sections fall into the same blocks.
+    #[test]
+    fn no_two_leaves_of_different_sections_have_the_same_slots() {
+        let limits =
+            [(704 << 16, 1 << 16), (12 * SEGMENT_COUNT, 1 << 17), (13 * SEGMENT_COUNT, 1 << 17), (1 << 26, 1 << 17)];
+        for (row_count, section_rows) in limits.into_iter().chain([(196_607, 1 << 16), (30_000_000, 1 << 20)]) {
+            let sections = Sections { row_count, section_rows };
+            let list_first_leaves = |index| sections.locate_rows(index..index + 1).take(section_rows as usize / 256);
+            let positions = Vec::from_iter((0..sections.count_sections()).flat_map(list_first_leaves));
+            let hash = PayloadHash::new(sections, &[1; 32]);
+            let list_slots = |leaf: &Candidates| [0, 1, 2, 3].map(|table| leaf.get_slot(table));
+            let slots: HashSet<_> = hash.hash_leaves(&positions).iter().map(list_slots).collect();
+            assert_eq!(slots.len(), positions.len(), "row_count={row_count}");
         }
     }
 
@@ -132,12 +189,17 @@ mod tests {
     fn overloaded_runs_of_rows_fail_no_more_often_than_with_independent_slots() {
         const TRIAL_COUNT: u32 = 500;
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        for row_count in [1000, 1 << 16, 2_000_000, 12 * SEGMENT_COUNT] {
+        let single_sections =
+            [1000, 1 << 16, 2_000_000, 12 * SEGMENT_COUNT].map(|count| (Sections::new_single(count), 1));
+        let several_sections =
+            [1, 1 << 16].map(|stride| (Sections { row_count: 30_000_000, section_rows: 1 << 16 }, stride));
+        for (sections @ Sections { row_count, .. }, stride) in single_sections.into_iter().chain(several_sections) {
             let (mut failure_count, mut independent_failure_count) = (0, 0);
             for trial in 0..TRIAL_COUNT {
-                let (slot_seed, mut positions) = (bytemuck::cast([trial; 8]), Vec::from_iter(trial..trial + 344));
-                LeafOrder::new(row_count, &slot_seed).permute_rows(&mut positions);
-                let slots = PayloadHash::new(row_count, &slot_seed).hash_leaves(&positions);
+                let (slot_seed, mut positions) =
+                    (bytemuck::cast([trial; 8]), Vec::from_iter((trial..).step_by(stride).take(344)));
+                LeafOrder::new(sections, &slot_seed).permute_rows(&mut positions);
+                let slots = PayloadHash::new(sections, &slot_seed).hash_leaves(&positions);
                 failure_count += u32::from(assign_payloads(&positions, &slots).is_err());
                 let sample_slots =
                     |_| Candidates::from_positions([88, 88, 88, 91].map(|size| rng.random_range(0..size)));

@@ -150,7 +150,7 @@ fn rows_without_an_assignment_are_dropped_and_reported() {
 }
 
 #[test]
-#[should_panic(expected = "widths has 1002 rows, but the catalog has row_count=1001")]
+#[should_panic(expected = "widths has 1002 rows, but the range has row_count=1001")]
 fn rows_beyond_the_catalog_are_never_evaluated() {
     Fixture::new(1001).build_fastest_evaluator().create_layout(vec![Some(Width::Bits8); 1002]);
 }

@@ -8,6 +8,7 @@ mod legacy;
 mod memory_errors;
 mod range;
 mod reference;
+mod sections;
 mod sessions;
 mod sparsity;
 mod support;

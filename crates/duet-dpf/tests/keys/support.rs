@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use duet_dpf::{
     Accumulator, Backend, Catalog, Challenge, CheckState, CheckedRows, Evaluator, FetchKey, KeyShares, LANE_COUNT,
-    MAX_ROWS, Party, RangeChallenge, Row, RowTotal, Sign, UpdateKey, Width, generate_update,
+    MAX_CATALOG_ROWS, MAX_ROWS, Party, RangeChallenge, Row, RowTotal, Sign, UpdateKey, Width, generate_update,
 };
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -24,10 +24,15 @@ pub struct Fixture {
 impl Fixture {
     /// The row count is also the seed, so an assertion that prints it identifies the case.
     pub fn new(row_count: u32) -> Self {
+        Self::with_sections(row_count, MAX_CATALOG_ROWS)
+    }
+
+    pub fn with_sections(row_count: u32, section_rows: u32) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(row_count.into());
         let slot_seed = rng.random();
-        let catalog = Catalog::new(row_count, slot_seed).unwrap();
-        Self { catalog, reference: Reference::new(row_count, &slot_seed), rng, row_count: row_count as usize }
+        let catalog = Catalog::with_sections(row_count, section_rows, slot_seed).unwrap();
+        let reference = Reference::new(row_count, &slot_seed).with_sections(section_rows);
+        Self { catalog, reference, rng, row_count: row_count as usize }
     }
 
     pub fn list_evaluators(&self) -> Vec<Evaluator> {

@@ -23,7 +23,7 @@ use super::{GroupFormat, Kernel, Vector};
 use crate::fetch::Answer;
 use crate::huge_pages::MappedBlocks;
 use crate::prg::Block;
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, RowRecord, SECTION_ROWS};
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, QuadRecord, RowRecord, STRIPE_ROWS};
 use crate::{Error, ServingTable, TILE_ROWS};
 
 const ROW_COLUMNS: usize = size_of::<RowRecord>() / size_of::<Column>();
@@ -46,7 +46,7 @@ pub(crate) struct AnswerFetches<'a> {
     /// From 1 to [`FETCH_BATCH_SIZE`](crate::FETCH_BATCH_SIZE).
     pub(crate) key_count: usize,
     pub(crate) table: &'a ServingTable,
-    /// Whole windows.
+    /// Whole windows, counted from the start of the table's range.
     pub(crate) rows: Range<usize>,
     pub(crate) scratch: &'a mut FetchScratch,
 }
@@ -61,41 +61,41 @@ impl Kernel for AnswerFetches<'_> {
         let mut row_sums = Sums::<V, ROW_COLUMNS>::new(row_sums, key_count);
         let mut quad_sums = Sums::<V, QUAD_COLUMNS>::new(quad_sums, key_count);
         let mut tags = vec![0; key_count];
-        for first_row in rows.clone().step_by(SECTION_ROWS) {
-            let sections = &table.get_sections()[first_row / SECTION_ROWS..];
-            let (section, end_row) = (&sections[0], rows.end.min(first_row + SECTION_ROWS));
-            let window_section = first_row % WINDOW_ROWS / SECTION_ROWS;
-            if window_section == 0 {
+        for first_row in rows.clone().step_by(STRIPE_ROWS) {
+            let stripes = &table.get_stripes()[first_row / STRIPE_ROWS..];
+            let (stripe, end_row) = (&stripes[0], rows.end.min(first_row + STRIPE_ROWS));
+            let window_stripe = first_row % WINDOW_ROWS / STRIPE_ROWS;
+            if window_stripe == 0 {
                 selections.expand_window::<V>(
                     format,
                     groups,
                     &plan.windows[first_row / WINDOW_ROWS..],
-                    sections,
+                    stripes,
                     &mut tags,
                 );
             }
-            let chunks = bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&section.records).as_chunks().0;
+            let chunks = bytemuck::cast_slice::<_, [Column; ROW_COLUMNS]>(&stripe.records).as_chunks().0;
             for (chunk_index, chunk_start) in (first_row..end_row).step_by(CHUNK_RECORDS).enumerate() {
                 let record_count = CHUNK_RECORDS.min(end_row - chunk_start);
                 for tile in chunk_start / TILE_ROWS..(chunk_start + record_count).div_ceil(TILE_ROWS) {
-                    if !section.is_tile_intact(tile) {
+                    if !stripe.is_tile_intact(tile) {
                         return Err(Error::DamagedTable);
                     }
                 }
-                let bits = selections.get_chunk(window_section, chunk_index);
+                let bits = selections.get_chunk(window_stripe, chunk_index);
                 KeyBits::transpose_banks::<V>(key_bits, bits, key_count, record_count);
                 row_sums.add_chunk(&chunks[chunk_index], &plan.row_orders[chunk_start / CHUNK_RECORDS], key_bits);
             }
             let quad_count = (end_row - first_row).div_ceil(QUAD_ROWS);
             KeyBits::transpose_banks::<V>(
                 key_bits,
-                selections.get_chunk(window_section, QUAD_ROWS),
+                selections.get_chunk(window_stripe, QUAD_ROWS),
                 key_count,
                 quad_count,
             );
             quad_sums.add_chunk(
-                bytemuck::cast_ref(&section.quads),
-                &plan.quad_orders[first_row / SECTION_ROWS],
+                bytemuck::cast_ref(&stripe.quads),
+                &plan.quad_orders[first_row / STRIPE_ROWS],
                 key_bits,
             );
         }

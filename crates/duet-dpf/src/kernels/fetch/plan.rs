@@ -2,13 +2,13 @@
 
 use super::selections::STEP_LEAVES;
 use crate::kernels::tree::{Entry, GroupFormat, KeyKind, MAX_SUBTREE_LEAVES, Subtree, SubtreePlanner, pad_entries};
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS};
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, STRIPE_ROWS};
 use crate::slots::{Candidates, SLOT_COUNT, TABLE_COUNT};
-use crate::{Backend, Catalog};
+use crate::{Backend, CatalogRange};
 
 /// Rows whose selection bits are computed while a group's correction words are in the cache.
 pub(crate) const WINDOW_ROWS: usize = MAX_SUBTREE_LEAVES * ROWS_PER_LEAF;
-const _: () = assert!(WINDOW_ROWS.is_multiple_of(SECTION_ROWS));
+const _: () = assert!(WINDOW_ROWS.is_multiple_of(STRIPE_ROWS));
 /// The records of a slot are padded to a multiple of this, which every back end's terms divide.
 const PADDED_RECORDS: usize = 8;
 /// The offset of a padding entry. Its selection bits are zero, and it reads the chunk's first record.
@@ -37,9 +37,9 @@ pub(super) struct ChunkOrder {
 }
 
 impl ScanPlan {
-    pub(crate) fn new(catalog: &Catalog, backend: Backend) -> Self {
-        let (shape, order) = (catalog.fetch_shape(), catalog.get_leaf_order());
-        let hash_level = |level| order.hash_level(ROWS_PER_LEAF * shape.count_leaves_per_node(level));
+    pub(crate) fn new(range: &CatalogRange, backend: Backend) -> Self {
+        let (catalog, shape, rows) = (range.catalog(), range.catalog().fetch_shape(), range.rows());
+        let hash_level = |level| range.hash_level(ROWS_PER_LEAF * shape.count_leaves_per_node(level));
         let candidates = &Vec::from_iter((0..shape.level_count()).map(hash_level));
         let planner =
             SubtreePlanner { format: GroupFormat::new(catalog, KeyKind::Fetch, backend), candidates, is_dense: true };
@@ -47,9 +47,9 @@ impl ScanPlan {
             let leaves = pad_entries(planner.list_leaf_entries(indices), STEP_LEAVES);
             Window { subtree: planner.plan_subtree(indices, [(&leaves, 1)]), leaves }
         };
-        let leaves = Vec::from_iter(0..catalog.row_count().div_ceil(ROWS_PER_LEAF as u32));
+        let leaves = Vec::from_iter(rows.start / ROWS_PER_LEAF as u32..rows.end.div_ceil(ROWS_PER_LEAF as u32));
         let sort_chunks =
-            |record_rows| order.hash_level(record_rows).chunks(CHUNK_RECORDS).map(ChunkOrder::new).collect();
+            |record_rows| range.hash_level(record_rows).candidates.chunks(CHUNK_RECORDS).map(ChunkOrder::new).collect();
         let mut plan = Self {
             hash: [0; 32].into(),
             windows: leaves.chunks(WINDOW_ROWS / ROWS_PER_LEAF).map(plan_window).collect(),
@@ -115,8 +115,8 @@ mod tests {
 
     #[test]
     fn a_change_to_any_part_of_a_plan_is_detected() {
-        let catalog = Catalog::new(30_000, [1; 32]).unwrap();
-        assert!(ScanPlan::new(&catalog, Backend::detect()).is_intact());
+        let range = crate::Catalog::new(30_000, [1; 32]).unwrap().into();
+        assert!(ScanPlan::new(&range, Backend::detect()).is_intact());
         let changes: [fn(&mut ScanPlan); 4] = [
             |plan| plan.windows[0].leaves.swap(0, 1),
             |plan| plan.windows[0].subtree.levels[0].swap(0, 1),
@@ -124,7 +124,7 @@ mod tests {
             |plan| plan.quad_orders[0].record_counts[351] ^= 1,
         ];
         for change in changes {
-            let mut plan = ScanPlan::new(&catalog, Backend::detect());
+            let mut plan = ScanPlan::new(&range, Backend::detect());
             change(&mut plan);
             assert!(!plan.is_intact());
         }

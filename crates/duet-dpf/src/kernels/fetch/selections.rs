@@ -8,7 +8,7 @@ use crate::huge_pages::MappedBlocks;
 use crate::kernels::tree::{Entry, GroupFormat, Prefetcher, Source, States};
 use crate::kernels::vector::{Vector, run_step, unroll};
 use crate::prg::Block;
-use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, SECTION_ROWS, Section};
+use crate::serving::{CHUNK_RECORDS, QUAD_ROWS, ROWS_PER_LEAF, STRIPE_ROWS, Stripe};
 use crate::slots::TABLE_COUNT;
 
 /// Leaves that are expanded together. A key's bits of their rows fill a cache line, and those of their quads a block.
@@ -17,13 +17,13 @@ pub(super) const RECORDS_PER_BLOCK: usize = Block::BITS as usize / TABLE_COUNT;
 const _: () = assert!(RECORDS_PER_BLOCK == ROWS_PER_LEAF && STEP_LEAVES == QUAD_ROWS);
 
 const CHUNK_LINES: usize = CHUNK_RECORDS / RECORDS_PER_BLOCK / BLOCKS_PER_LINE;
-const SECTION_LEAVES: usize = SECTION_ROWS / ROWS_PER_LEAF;
+const STRIPE_LEAVES: usize = STRIPE_ROWS / ROWS_PER_LEAF;
 
 /// One key's selection bits of one chunk. One more cache line spreads the keys over the cache's sets.
 pub(super) type KeyChunkBits = [Block; BLOCKS_PER_LINE * (CHUNK_LINES + 1)];
 pub(super) type ChunkBits = [KeyChunkBits; FETCH_BATCH_SIZE];
-/// The chunks of a section's rows, and then the chunk of its quads.
-type SectionBits = [ChunkBits; QUAD_ROWS + 1];
+/// The chunks of a stripe's rows, and then the chunk of its quads.
+type StripeBits = [ChunkBits; QUAD_ROWS + 1];
 
 /// The selection bits of one window.
 #[derive(Default)]
@@ -33,18 +33,18 @@ pub(super) struct Selections {
 }
 
 impl Selections {
-    /// Computes the bits of the first of `windows`, which starts with `sections`, and adds its terms to each key's tag.
+    /// Computes the bits of the first of `windows`, which starts with `stripes`, and adds its terms to each key's tag.
     #[inline(always)]
     pub(super) fn expand_window<V: Vector>(
         &mut self,
         format: &GroupFormat,
         groups: &[Block],
         windows: &[Window],
-        sections: &[Section],
+        stripes: &[Stripe],
         tags: &mut [u64],
     ) {
-        let block_count = WINDOW_ROWS / SECTION_ROWS * size_of::<SectionBits>() / size_of::<Block>();
-        let bits: &mut [SectionBits] = bytemuck::cast_slice_mut(self.blocks.reserve(block_count));
+        let block_count = WINDOW_ROWS / STRIPE_ROWS * size_of::<StripeBits>() / size_of::<Block>();
+        let bits: &mut [StripeBits] = bytemuck::cast_slice_mut(self.blocks.reserve(block_count));
         let (mut states, group_count) = (States::new(&mut self.states), tags.len().div_ceil(V::WIDTH));
         let (Window { subtree, leaves }, next_window) = (&windows[0], windows.get(1).unwrap_or(&windows[0]));
         for (index, tags) in tags.chunks_mut(V::WIDTH).enumerate() {
@@ -55,8 +55,8 @@ impl Selections {
                 false => Prefetcher::new(format.get_group(groups, 0), &next_window.subtree),
             };
             let mut group = Group { source, prefetcher, first_key: index * V::WIDTH, tag_sums: V::zeroed() };
-            for ((leaves, section), bits) in leaves.chunks(SECTION_LEAVES).zip(sections).zip(&mut *bits) {
-                run_step!(V, group.expand_section(leaves, section, bits));
+            for ((leaves, stripe), bits) in leaves.chunks(STRIPE_LEAVES).zip(stripes).zip(&mut *bits) {
+                run_step!(V, group.expand_stripe(leaves, stripe, bits));
             }
             for (tag, sum) in tags.iter_mut().zip(group.tag_sums.to_blocks()) {
                 *tag ^= reduce(sum);
@@ -64,11 +64,11 @@ impl Selections {
         }
     }
 
-    /// Returns a chunk of the window's section `section`. The quads are its last chunk.
+    /// Returns a chunk of the window's stripe `stripe`. The quads are its last chunk.
     #[inline(always)]
-    pub(super) fn get_chunk(&self, section: usize, chunk: usize) -> &ChunkBits {
+    pub(super) fn get_chunk(&self, stripe: usize, chunk: usize) -> &ChunkBits {
         let block_count = size_of::<ChunkBits>() / size_of::<Block>();
-        &bytemuck::cast_slice(&self.blocks[(section * (QUAD_ROWS + 1) + chunk) * block_count..][..block_count])[0]
+        &bytemuck::cast_slice(&self.blocks[(stripe * (QUAD_ROWS + 1) + chunk) * block_count..][..block_count])[0]
     }
 }
 
@@ -84,10 +84,10 @@ struct Group<'a, V> {
 impl<V: Vector> Group<'_, V> {
     /// The roots of the padding of `leaves` are zero.
     #[inline(always)]
-    fn expand_section(&mut self, leaves: &[Entry], section: &Section, bits: &mut SectionBits) {
-        let [low_roots, high_roots] = &section.root_halves;
+    fn expand_stripe(&mut self, leaves: &[Entry], stripe: &Stripe, bits: &mut StripeBits) {
+        let [low_roots, high_roots] = &stripe.root_halves;
         let steps = leaves.as_chunks::<STEP_LEAVES>().0;
-        for step in 0..steps.len().min(SECTION_LEAVES / STEP_LEAVES) {
+        for step in 0..steps.len().min(STRIPE_LEAVES / STEP_LEAVES) {
             let entries = &steps[step];
             unroll!(leaf in [0, 1, 2, 3] {
                 self.prefetcher.prefetch_step();

@@ -1,7 +1,7 @@
 //! Lists the nodes that lie above a range of leaves, and the words that they read.
 
 use super::{Entry, GROUP_VECTORS, GroupFormat};
-use crate::slots::Candidates;
+use crate::slots::LevelCandidates;
 
 /// The ancestors of some leaves. Every list is padded to whole groups of vectors.
 pub(crate) struct Subtree {
@@ -16,8 +16,8 @@ pub(crate) struct Subtree {
 
 pub(crate) struct SubtreePlanner<'a> {
     pub(crate) format: GroupFormat<'a>,
-    /// For each level and node.
-    pub(crate) candidates: &'a [Vec<Candidates>],
+    /// For each level.
+    pub(crate) candidates: &'a [LevelCandidates],
     pub(crate) is_dense: bool,
 }
 
@@ -73,7 +73,7 @@ impl SubtreePlanner<'_> {
         };
         let create_entry = |(index, &node): (usize, &u32)| {
             let state_index = if level == 0 { node as usize } else { first_state + index };
-            Entry::new(state_index, candidates[node as usize], word_blocks)
+            Entry::new(state_index, candidates.get_node(node as usize), word_blocks)
         };
         nodes.iter().enumerate().map(create_entry).collect()
     }

@@ -64,7 +64,7 @@ pub(crate) struct EvaluateChunk<'a> {
 
 /// The inputs and the running sums of both checks.
 pub(crate) struct ChunkCheck<'a> {
-    /// The weights of each two positions.
+    /// The weights of each two positions, from the chunk's first to the end of the range.
     pub(crate) weights: &'a [[u64; 2]],
     /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
@@ -91,7 +91,7 @@ impl Kernel for EvaluateChunk<'_> {
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
             let (mut range_check, mut leaf_activities) = (None, None);
             if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets, activities }) = &mut check {
-                let (entries, weights) = (&subtree.levels[level], &weights[chunk.first_leaf / 2..]);
+                let entries = &subtree.levels[level];
                 let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
                 run_step!(V, expand_and_sum_leaves(&source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);

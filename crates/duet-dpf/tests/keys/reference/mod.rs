@@ -18,6 +18,7 @@ const CONTROL_MASK: u128 = CONTROL_BITS[0] | CONTROL_BITS[1] | CONTROL_BITS[2] |
 #[derive(Clone)]
 pub struct Reference {
     row_count: usize,
+    section_rows: usize,
     slot_cipher: Aes128,
     permutation_cipher: Aes128,
     payload_cipher: Aes128,
@@ -33,10 +34,23 @@ impl Reference {
     pub fn new(row_count: u32, slot_seed: &[u8; 32]) -> Self {
         Self {
             row_count: row_count as usize,
+            section_rows: 1 << 26,
             slot_cipher: derive_cipher("v1 slot key", slot_seed),
             payload_cipher: derive_cipher("v2 payload slot key", slot_seed),
             permutation_cipher: derive_cipher("v2 permutation key", slot_seed),
         }
+    }
+
+    pub fn with_sections(self, section_rows: u32) -> Self {
+        Self { section_rows: section_rows as usize, ..self }
+    }
+
+    /// Returns the index, the first row and the length of the section of `row`.
+    fn find_section(&self, row: usize) -> (usize, usize, usize) {
+        let last_index = (self.row_count / self.section_rows).max(1) - 1;
+        let index = last_index.min(row / self.section_rows);
+        let start = index * self.section_rows;
+        (index, start, if index == last_index { self.row_count - start } else { self.section_rows })
     }
 
     pub fn list_slots(&self, index: usize) -> [usize; 4] {

@@ -13,15 +13,12 @@ impl Reference {
         if self.row_count < 65_536 {
             return row;
         }
-        let radix = (self.row_count as f64).sqrt().ceil() as u128;
-        let mut value = row as u128;
+        let (index, start, length) = self.find_section(row);
+        let (radix, mut value) = ((length as f64).sqrt().ceil() as usize, row - start);
         loop {
-            for round in 0..10 {
-                let hash = encrypt(&self.permutation_cipher, (round << 32) + value % radix) as u64;
-                value = value % radix * radix + (value / radix + ((u128::from(hash) * radix) >> 64)) % radix;
-            }
-            if value < self.row_count as u128 {
-                return value as usize;
+            value = permute_value(&self.permutation_cipher, index, [radix; 2], value);
+            if value < length {
+                return start + value;
             }
         }
     }
@@ -32,7 +29,8 @@ impl Reference {
         }
         let hash = encrypt(&self.slot_cipher, node as u128);
         let (start, end) = (node * leaves_per_node, self.row_count.min((node + 1) * leaves_per_node));
-        let point = ((start << 32) + (end - start) * (hash as u32) as usize) / self.row_count;
+        let (_, first_row, length) = self.find_section(start);
+        let point = (((start - first_row) << 32) + (end - start) * (hash as u32) as usize) / length;
         [0, 1, 2, 3].map(|table| {
             let high_bits = [28, 24, 20, 16, 12, 8].iter().fold(0, |bits, bit| 2 * bits + (point >> (bit + table) & 1));
             let low_bits = (hash >> (32 + 24 * table)) as usize & 0xff_ffff;
@@ -43,18 +41,29 @@ impl Reference {
     pub fn list_payload_slots(&self, position: usize) -> [usize; 4] {
         const SEGMENT_COUNT: usize = 88 * 88 * 88 * 7;
         if self.row_count < 65_536 {
-            let substitute = Self { row_count: 1 << 22, ..self.clone() };
+            let substitute = Self { row_count: 1 << 22, section_rows: 1 << 22, ..self.clone() };
             return substitute.list_payload_slots(substitute.get_position(position));
         }
         let hash = |input: usize| u128::from(encrypt(&self.payload_cipher, input as u128) as u64);
-        let segment =
-            (position * SEGMENT_COUNT + ((hash(position) * SEGMENT_COUNT as u128) >> 64) as usize) / self.row_count;
+        let (section, start, section_length) = self.find_section(position);
+        let draw_part = |count: usize| {
+            ((position - start) * count + ((hash(position) * count as u128) >> 64) as usize) / section_length
+        };
         let length = (self.row_count.div_ceil(SEGMENT_COUNT) + 1).max(13);
-        let (mut residues, mut fraction) = (Vec::from_iter(0..length), hash((1 << 32) + segment));
-        for index in 1..length {
-            fraction = fraction % (1 << 64) * (index as u128 + 1);
-            residues.swap(index, (fraction >> 64) as usize);
-        }
+        let (segment, digit) = if section_length == self.row_count {
+            let segment = draw_part(SEGMENT_COUNT);
+            let (mut residues, mut fraction) = (Vec::from_iter(0..length), hash((1 << 32) + segment));
+            for index in 1..length {
+                fraction = fraction % (1 << 64) * (index as u128 + 1);
+                residues.swap(index, (fraction >> 64) as usize);
+            }
+            (segment, residues.iter().position(|&residue| residue == position % length).unwrap())
+        } else {
+            let (block, count_indices) = (draw_part(3584), |rows: usize| rows.div_ceil(3584) + 1);
+            let index = section * count_indices(self.section_rows) + (position - start) % count_indices(section_length);
+            let cell = permute_value(&self.payload_cipher, block + 1, [121, 11 * length], index);
+            (1331 * block + cell / length, cell % length)
+        };
         let (mut coordinates, mut unit) = ([0; 4], SEGMENT_COUNT);
         for (table, radix) in
             [0, 1, 2, 0, 1, 2, 3, 0, 1, 2, 0, 1, 2].into_iter().zip([2, 2, 2, 2, 2, 2, 7, 2, 2, 2, 11, 11, 11])
@@ -62,8 +71,7 @@ impl Reference {
             unit /= radix;
             coordinates[table] = coordinates[table] * radix + segment / unit % radix;
         }
-        coordinates[3] =
-            coordinates[3] * length + residues.iter().position(|&residue| residue == position % length).unwrap();
+        coordinates[3] = coordinates[3] * length + digit;
         [0, 1, 2, 3].map(|table| 88 * table + coordinates[table])
     }
 
@@ -177,6 +185,21 @@ impl Reference {
         let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
         Self::expand_tree(party, public_share, secret_share, self.row_count.next_multiple_of(2), &[4, 4, 2], list_slots)
     }
+}
+
+fn permute_value(
+    cipher: &aes::Aes128,
+    tweak: usize,
+    [mut high_radix, mut low_radix]: [usize; 2],
+    mut value: usize,
+) -> usize {
+    for round in 0..10 {
+        let (high, low) = (value / low_radix, value % low_radix);
+        let hash = encrypt(cipher, ((tweak as u128) << 64) + (round << 32) + low as u128) as u64;
+        value = low * high_radix + (high + ((u128::from(hash) * high_radix as u128) >> 64) as usize) % high_radix;
+        (high_radix, low_radix) = (low_radix, high_radix);
+    }
+    value
 }
 
 /// Returns the helper's proof share.

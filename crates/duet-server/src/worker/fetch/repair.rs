@@ -76,8 +76,8 @@ impl TableLoader {
         tracing::error!(%version, "a serving table is damaged in memory, and is repaired");
         self.metrics.damaged_serving_shards.inc();
         let Ok(memory) = self.tables.get_table(version).map(|table| table.memory.clone()) else { return };
-        let (mut memory, catalog) = (memory.write_owned().await, self.identity.deployment.get_catalog().clone());
-        self.compute.run(Priority::Check, move || memory.restore_positions(&catalog)).await;
+        let mut memory = memory.write_owned().await;
+        self.compute.run(Priority::Check, move || memory.restore_positions()).await;
         for index in 0..self.identity.deployment.get_parameters().get_shard_count() {
             let Ok(table) = self.tables.get_table(version) else { return };
             if !table.verify_rows(&self.compute, index).await {
