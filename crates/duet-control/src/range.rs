@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_protocol::Geometry;
 use serde::Serialize;
 
 /// One of the `count` runs of consecutive sections that partition a catalog. Its rows depend on the catalog's geometry, so
@@ -25,21 +26,30 @@ impl RangeId {
         (0..count).map(move |index| Self { index, count })
     }
 
+    /// Returns those of the `count` ranges that have rows in `geometry`.
+    pub fn list_nonempty(count: u16, geometry: Geometry) -> impl Iterator<Item = Self> + Clone {
+        Self::list_all(count).filter(move |range| !range.get_rows(geometry).is_empty())
+    }
+
     /// Returns the one of `count` ranges that has `row`, or the first if `row` is not in the catalog.
-    pub fn find_by_row(count: u16, row: u32, row_count: u32, section_rows: u32) -> Self {
-        let range = Self::list_all(count).find(|range| range.get_rows(row_count, section_rows).contains(&row));
-        range.unwrap_or(Self { index: 0, count })
+    pub fn find_by_row(count: u16, row: u32, geometry: Geometry) -> Self {
+        Self::list_all(count).find(|range| range.get_rows(geometry).contains(&row)).unwrap_or(Self { index: 0, count })
     }
 
     /// Returns the range's rows. Some ranges have none if the catalog has fewer sections than `count`.
-    pub fn get_rows(self, row_count: u32, section_rows: u32) -> Range<u32> {
-        let section_count = u64::from(row_count / section_rows).max(1);
+    pub fn get_rows(self, geometry: Geometry) -> Range<u32> {
         // The last section is the longest, so rounding up gives its range the fewest sections.
-        let get_boundary = |index: u64| match (index * section_count).div_ceil(self.count.max(1).into()) {
-            section_index if section_index < section_count => section_index as u32 * section_rows,
-            _ => row_count,
+        let get_boundary = |index: u32| {
+            let section_count = u64::from(geometry.get_section_count());
+            let section_index = (u64::from(index) * section_count).div_ceil(self.count.max(1).into());
+            geometry.get_section_rows(section_index.min(section_count) as u32).start
         };
-        get_boundary(self.index.into())..get_boundary(u64::from(self.index) + 1)
+        get_boundary(self.index.into())..get_boundary(u32::from(self.index) + 1)
+    }
+
+    /// Returns the indices of the range's shards.
+    pub fn get_shards(self, geometry: Geometry) -> Range<u32> {
+        geometry.find_shards(self.get_rows(geometry))
     }
 }
 

@@ -8,12 +8,12 @@ use duet_ledger::SegmentId;
 use duet_protocol::{Digest, NoiseContext, Round, encode, hash_bytes};
 
 use super::{MultisetHash, PassKind, RowWidths, TotalQuery, UploadSet};
-use crate::{ShardBuild, WorkerId};
+use crate::{RangeId, ShardBuild, WorkerId};
 
 /// A change in a worker's accumulators or builds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AggregationEvent {
-    /// The worker has this many keys of a new segment in memory, and asks for the segment's batches.
+    /// The worker has this many keys of a new segment in memory, and asks for the segment's batches in its range.
     Claimed(SegmentId, u32),
     /// The batch with this index is in the worker's accumulator.
     Evaluated(Round, u32),
@@ -115,13 +115,15 @@ pub struct AccumulatorReport {
     pub pending: Vec<u32>,
 }
 
-/// A pass over all uploads of a sealed round, for the rows that an earlier pass has not verified.
+/// A pass over all uploads of a sealed round, for the rows of one range that an earlier pass has not verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FurtherPass {
     /// The hash of the other fields.
     pub id: Digest,
     /// The sealed round.
     pub round: Round,
+    /// The range that holds all its shards. The pass outlasts a change of the number of ranges.
+    pub range: RangeId,
     /// How the totals are computed.
     pub kind: PassKind,
     /// The rows of each shard that has any, by the shard's index.
@@ -130,8 +132,8 @@ pub struct FurtherPass {
 
 impl FurtherPass {
     /// Returns the pass of `kind` over `shards`.
-    pub fn new(round: Round, kind: PassKind, shards: BTreeMap<u32, RowWidths>) -> Self {
-        Self { id: hash_bytes(&encode(&(round, kind, &shards))), round, kind, shards }
+    pub fn new(round: Round, range: RangeId, kind: PassKind, shards: BTreeMap<u32, RowWidths>) -> Self {
+        Self { id: hash_bytes(&encode(&(round, range, kind, &shards))), round, range, kind, shards }
     }
 
     /// Returns whether an upload without a checksum may be evaluated. A released checksum that lacked one upload would differ
@@ -177,6 +179,15 @@ pub struct Source {
     pub digest: Option<Digest>,
 }
 
+/// Names one pass of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PassId {
+    /// The first pass over this range.
+    First(RangeId),
+    /// The further pass with this [`FurtherPass::id`].
+    Further(Digest),
+}
+
 /// Names the accumulators that together hold each upload of a sealed round exactly once, for each pass.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReducePlan {
@@ -194,8 +205,8 @@ pub struct ReducePlan {
     pub accepts_corrections: bool,
     /// Selects the noise in the differential-privacy mode.
     pub noise_context: NoiseContext,
-    /// The accumulators of each further pass by its ID, and those of the first pass under `None`.
-    pub sources: BTreeMap<Option<Digest>, Vec<Source>>,
+    /// The accumulators of each pass for which all are known.
+    pub sources: BTreeMap<PassId, Vec<Source>>,
     /// The passes among `sources` that are still being evaluated. Their sums start already, and wait for each accumulator.
-    pub running_passes: BTreeSet<Option<Digest>>,
+    pub running_passes: BTreeSet<PassId>,
 }

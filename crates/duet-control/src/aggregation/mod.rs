@@ -17,8 +17,8 @@ use std::time::Duration;
 
 pub use accumulator::{AccumulatorState, Change};
 pub use messages::{
-    AccumulatorReport, AggregationCommand, AggregationEvent, Assignment, FurtherPass, PartId, ReducePlan, Source,
-    StoredBatch, Verification,
+    AccumulatorReport, AggregationCommand, AggregationEvent, Assignment, FurtherPass, PartId, PassId, ReducePlan,
+    Source, StoredBatch, Verification,
 };
 pub use multiset::{MultisetHash, UploadSet};
 pub use prediction::WidthHistory;
@@ -27,7 +27,7 @@ pub use verification::ShardVerifier;
 pub use vote::Vote;
 pub use widths::{PassKind, RowWidths, TotalQuery, VersionWidths};
 
-/// If a worker lacks the memory for wide rows, the further passes that exist at once cover at most one in this many rows.
+/// If a worker lacks the memory for wide rows, the further passes that exist at once cover at most one in this many rows of a range.
 pub const FURTHER_PASS_SLICE_COUNT: usize = 16;
 
 /// A worker keeps the keys of a new segment for this long, which outlasts its submission. If the ledger lists it later, its

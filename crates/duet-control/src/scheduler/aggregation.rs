@@ -14,14 +14,14 @@ use super::leases::Work;
 use super::membership::Membership;
 use super::mismatch::Mismatches;
 use super::partition::partition_batches;
-use super::passes::Passes;
+use super::passes::{Passes, RangeBudget};
 use super::storage::Storage;
 use super::timeline::{Phase, Timeline};
 use crate::aggregation::{
-    AggregationCommand, AggregationEvent, FURTHER_PASS_SLICE_COUNT, MultisetHash, PassKind, ReducePlan, Source,
+    AggregationCommand, AggregationEvent, FURTHER_PASS_SLICE_COUNT, MultisetHash, PassId, PassKind, ReducePlan, Source,
     UploadSet,
 };
-use crate::{WorkerCommand, WorkerId};
+use crate::{RangeId, WorkerCommand, WorkerId};
 
 /// One error shows in each pass that it affects, so a worker's wrong results for one version count once in this time.
 const INCIDENT_DURATION: Duration = Duration::from_secs(30);
@@ -55,7 +55,7 @@ impl Aggregation {
             claims: Claims::default(),
             evaluation: Evaluation::default(),
             build: Build::new(Version(0)),
-            passes: Passes::new(Round(0)),
+            passes: Passes::new(Round(0), 0),
             plan: None,
             timeline: Timeline::default(),
             finished_timeline: None,
@@ -72,7 +72,8 @@ impl Aggregation {
             self.build.update_bases(chain);
             return Vec::new();
         }
-        (self.passes, self.plan) = (Passes::new(version.get_source_round().unwrap_or_default()), None);
+        (self.passes, self.plan) =
+            (Passes::new(version.get_source_round().unwrap_or_default(), chain.get_geometry().get_shard_count()), None);
         self.incident_times.clear();
         membership.leases.start_round(&membership.workers.keys().copied().collect());
         self.finished_timeline = self.timeline.get_start_time().map(|_| std::mem::take(&mut self.timeline));
@@ -96,7 +97,7 @@ impl Aggregation {
         }
         match event {
             AggregationEvent::Claimed(segment, upload_count) => {
-                self.claims.insert_claim(now, worker, segment, upload_count)
+                self.claims.insert_claim(now, (worker, membership.workers[&worker].range), segment, upload_count)
             }
             AggregationEvent::Evaluated(round, index) => {
                 self.evaluation.end_assignment(now, worker, (round, index), true, membership);
@@ -107,8 +108,8 @@ impl Aggregation {
             AggregationEvent::AccumulatorLost(round) => {
                 self.evaluation.remove_accumulators(now, worker, round..=round, membership);
             }
-            AggregationEvent::SubtractionPending(round) => self.evaluation.start_subtraction(worker, round),
-            AggregationEvent::SubtractionEnded(round) => self.evaluation.end_subtraction(worker, round),
+            AggregationEvent::SubtractionPending(round) => self.evaluation.set_subtracting(worker, round, true),
+            AggregationEvent::SubtractionEnded(round) => self.evaluation.set_subtracting(worker, round, false),
             AggregationEvent::TotalRequested(query) => {
                 self.passes.handle_request(now, query);
                 if self.passes.has_requests() {
@@ -178,9 +179,11 @@ impl Aggregation {
 
     /// Returns the phase of a publication whose batches are all assigned.
     fn get_phase(&self, unbuilt_shards: &BTreeSet<u32>) -> Phase {
+        let mut running_passes = self.plan.iter().flat_map(|plan| &plan.running_passes);
+        let is_first_pass_running = running_passes.any(|id| matches!(id, PassId::First(_)));
         match self.passes.list_running_passes().map(|pass| pass.kind).max() {
             _ if unbuilt_shards.is_empty() => Phase::Attestation,
-            _ if self.plan.as_ref().is_some_and(|plan| plan.running_passes.contains(&None)) => Phase::FirstPass,
+            _ if is_first_pass_running => Phase::FirstPass,
             Some(PassKind::Replicated) => Phase::ReplicatedPass,
             Some(_) => Phase::WidenedPass,
             None if self.passes.has_requests() => Phase::Requests,
@@ -201,7 +204,7 @@ impl Aggregation {
             || self.plan.as_ref().is_some_and(|plan| plan.has_first_pass != chain.has_first_pass(round))
         {
             self.evaluation.restart_round(now, round, membership);
-            (self.passes, self.plan) = (Passes::new(round), None);
+            (self.passes, self.plan) = (Passes::new(round, chain.get_geometry().get_shard_count()), None);
             membership.broadcast_command(WorkerCommand::SetPasses(Arc::default()));
         }
         if self.passes.are_passes_due(now, self.timeline.get_start_time().unwrap_or(now), unbuilt_shards) {
@@ -209,19 +212,22 @@ impl Aggregation {
         }
         self.passes.assign_parts(now, membership, copy_count);
         let plan = self.update_plan(round, chain, membership);
-        !plan.has_first_pass || plan.sources.contains_key(&None)
+        let is_assigned = |range: &RangeId| plan.sources.contains_key(&PassId::First(*range));
+        !plan.has_first_pass || self.evaluation.get_ranges().iter().all(is_assigned)
     }
 
     /// Sends the plan of the sealed `round` if it has changed, and returns it.
     fn update_plan(&mut self, round: Round, chain: &Chain, membership: &mut Membership) -> Arc<ReducePlan> {
-        let assignees = self.evaluation.list_assignees(round);
-        let members = self.evaluation.list_members(round);
-        let mut running_passes: BTreeSet<_> = self.passes.list_running_passes().map(|pass| Some(pass.id)).collect();
-        running_passes.extend(members.is_none().then_some(None));
-        let first_pass = assignees.map(|ids| ids.into_iter().map(|worker| Source { worker, digest: None }).collect());
-        let further_passes = self.passes.list_sources().map(|(id, sources)| (Some(id), sources));
-        let sources: BTreeMap<_, _> =
-            first_pass.map(|sources| (None, sources)).into_iter().chain(further_passes).collect();
+        let first_passes = Vec::from_iter(self.evaluation.list_assignees(round));
+        let mut sources =
+            BTreeMap::from_iter(self.passes.list_sources().map(|(id, sources)| (PassId::Further(id), sources)));
+        let mut running_passes =
+            BTreeSet::from_iter(self.passes.list_running_passes().map(|pass| PassId::Further(pass.id)));
+        for &(range, assignees) in &first_passes {
+            let accumulators = assignees.hashes.keys().map(|&worker| Source { worker, digest: None });
+            sources.insert(PassId::First(range), accumulators.collect());
+            running_passes.extend((!assignees.is_complete).then_some(PassId::First(range)));
+        }
         running_passes.retain(|pass| sources.contains_key(pass));
         let (earlier, accepts_corrections) = (self.plan.take(), self.build.accepts_corrections());
         if let Some(plan) = earlier.as_ref().filter(|plan| {
@@ -231,7 +237,8 @@ impl Aggregation {
         }) {
             return self.plan.insert(plan.clone()).clone();
         }
-        for (&worker, &multiset_hash) in members.into_iter().flatten() {
+        let complete = first_passes.iter().filter(|(_, assignees)| assignees.is_complete);
+        for (&worker, &multiset_hash) in complete.flat_map(|(_, assignees)| &assignees.hashes) {
             membership.send_now(
                 worker,
                 WorkerCommand::Aggregate(AggregationCommand::VerifyAccumulator(round, multiset_hash)),
@@ -265,19 +272,32 @@ impl Aggregation {
         (chain, storage): (&Chain, &Storage),
         membership: &mut Membership,
     ) {
-        let max_row_count = match membership.list_active().any(|worker| worker.load.lacks_memory_for_wide_rows) {
-            true => chain.get_deployment().get_parameters().catalog_rows as usize / FURTHER_PASS_SLICE_COUNT,
-            false => usize::MAX,
+        let geometry = chain.get_geometry();
+        let is_sliced = membership.list_active().any(|worker| worker.load.lacks_memory_for_wide_rows);
+        let create_budget = |&range: &RangeId| RangeBudget {
+            range,
+            shards: range.get_shards(geometry),
+            max_row_count: if is_sliced {
+                range.get_rows(geometry).len() / FURTHER_PASS_SLICE_COUNT
+            } else {
+                usize::MAX
+            },
         };
-        if membership.list_active().next().is_none() || !self.passes.make_room(now, max_row_count, unbuilt_shards) {
+        let budgets = Vec::from_iter(self.evaluation.get_ranges().iter().map(create_budget));
+        if membership.list_active().next().is_none() || !self.passes.make_room(now, &budgets, unbuilt_shards) {
             return;
         }
-        let add_evaluator = |(index, uploads)| (uploads, self.evaluation.find_worker(round, index));
-        let batches = Vec::from_iter(list_batches(chain, round).enumerate().map(add_evaluator));
         let may_spread = self.build.get_version() >= self.first_spread_version;
-        let partition = partition_batches(&batches, may_spread, storage, membership);
-        let passes = self.passes.start_passes(&self.multiset_key, partition, max_row_count);
-        membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(passes)));
+        for budget in &budgets {
+            if self.passes.list_requests(budget).next().is_some() {
+                let add_evaluator =
+                    |(index, uploads)| (uploads, self.evaluation.find_worker(round, budget.range, index));
+                let batches = Vec::from_iter(list_batches(chain, round).enumerate().map(add_evaluator));
+                let partition = partition_batches(&batches, budget.range, may_spread, storage, membership);
+                self.passes.start_passes(&self.multiset_key, partition, budget);
+            }
+        }
+        membership.broadcast_command(WorkerCommand::SetPasses(Arc::new(self.passes.list_passes())));
     }
 }
 

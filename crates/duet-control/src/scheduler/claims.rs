@@ -1,4 +1,4 @@
-//! Which worker has the keys of each new segment, and into which round they are evaluated on arrival.
+//! Which worker of each range has the keys of each new segment, and into which round they are evaluated on arrival.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use duet_ledger::{Chain, SegmentId};
 use duet_protocol::Round;
 
-use crate::WorkerId;
 use crate::aggregation::CLAIM_LIFETIME;
+use crate::{RangeId, WorkerId};
 
 /// An upload that is evaluated into one round and listed in the next costs three evaluations, and one that is checked
 /// first and evaluated later about 1.2. So evaluation on arrival stops when the round has room for only this many times
@@ -17,7 +17,7 @@ const CLOSING_FACTOR: f64 = 1.5;
 #[derive(Default)]
 pub(super) struct Claims {
     /// The claimed segments that no assigned batch names yet.
-    claims: BTreeMap<SegmentId, Claim>,
+    claims: BTreeMap<(SegmentId, RangeId), Claim>,
     /// The latest round that has been nearly full.
     closing_round: Option<Round>,
 }
@@ -29,17 +29,23 @@ struct Claim {
 }
 
 impl Claims {
-    pub(super) fn insert_claim(&mut self, now: Duration, worker: WorkerId, segment: SegmentId, upload_count: u32) {
-        self.claims.insert(segment, Claim { worker, upload_count, expiry_time: now + CLAIM_LIFETIME });
+    pub(super) fn insert_claim(
+        &mut self,
+        now: Duration,
+        (worker, range): (WorkerId, RangeId),
+        segment: SegmentId,
+        upload_count: u32,
+    ) {
+        self.claims.insert((segment, range), Claim { worker, upload_count, expiry_time: now + CLAIM_LIFETIME });
     }
 
-    pub(super) fn find_claimant(&self, segment: &SegmentId) -> Option<WorkerId> {
-        self.claims.get(segment).map(|claim| claim.worker)
+    pub(super) fn find_claimant(&self, segment: SegmentId, range: RangeId) -> Option<WorkerId> {
+        self.claims.get(&(segment, range)).map(|claim| claim.worker)
     }
 
-    /// Removes the claims of `segments`, and those that have expired.
-    pub(super) fn remove_claims(&mut self, now: Duration, segments: &[SegmentId]) {
-        segments.iter().for_each(|segment| _ = self.claims.remove(segment));
+    /// Removes the `used` claims, and those that have expired.
+    pub(super) fn remove_claims(&mut self, now: Duration, used: &[(SegmentId, RangeId)]) {
+        used.iter().for_each(|key| _ = self.claims.remove(key));
         self.claims.retain(|_, claim| now < claim.expiry_time);
     }
 
@@ -47,8 +53,10 @@ impl Claims {
     /// `unclaimed_count` uploads are still being stored and evaluated.
     pub(super) fn predict_round(&mut self, chain: &Chain, round_size: u32, unclaimed_count: u64) -> Option<Round> {
         let round = chain.get_open_round();
-        let in_flight_count =
-            unclaimed_count + self.claims.values().map(|claim| u64::from(claim.upload_count)).sum::<u64>();
+        let mut previous_segment = None;
+        let segments =
+            self.claims.iter().filter(|((segment, _), _)| previous_segment.replace(*segment) != Some(*segment));
+        let in_flight_count = unclaimed_count + segments.map(|(_, claim)| u64::from(claim.upload_count)).sum::<u64>();
         let remaining_count = chain.clamp_round_size(round_size).saturating_sub(chain.get_open_upload_count());
         if CLOSING_FACTOR * in_flight_count as f64 >= remaining_count.into() {
             self.closing_round = Some(round);

@@ -148,6 +148,16 @@ impl Membership {
         self.workers.iter().filter(|(_, worker)| worker.is_active()).map(|(id, _)| *id).collect()
     }
 
+    pub(super) fn is_active_in(&self, id: WorkerId, range: RangeId) -> bool {
+        self.workers.get(&id).is_some_and(|worker| worker.is_active() && worker.range == range)
+    }
+
+    /// Returns the IDs of the active workers that have `range`, in order.
+    pub(super) fn list_range_ids(&self, range: RangeId) -> Vec<WorkerId> {
+        let workers = self.workers.iter().filter(|(_, worker)| worker.is_active() && worker.range == range);
+        workers.map(|(id, _)| *id).collect()
+    }
+
     /// Queues `command` for the worker `id`, as one that a publication may be waiting for.
     pub(super) fn send_now(&mut self, id: WorkerId, command: WorkerCommand) {
         if let Some(worker) = self.workers.get_mut(&id) {

@@ -201,8 +201,11 @@ impl Scheduler {
             self.storage.reserve_copies.record_registration(&registration.blobs, id, chain.get_next_version());
         }
         registration.blobs.into_iter().for_each(|blob| self.storage.add_copy(blob, id));
+        // This worker may be the first to show a new primary the number of ranges.
+        self.synchronize(now, chain);
         let discarded = (registration.accumulators.iter()).filter(|report| {
-            !(is_active && self.aggregation.evaluation.adopt_accumulator(id, report, &mut self.membership))
+            let evaluation = &mut self.aggregation.evaluation;
+            !(is_active && evaluation.adopt_accumulator((id, registration.range), report, &mut self.membership))
         });
         Ok(Admission { discarded_rounds: discarded.map(|report| report.round).collect() })
     }

@@ -1,10 +1,11 @@
 //! Runs the further passes of a sealed round.
 //!
 //! Workers ask for the totals that they or the other operator need. A pass reads every upload again however few rows it
-//! has, so the requests of all shards are gathered into one. If its accumulators would exceed a worker's memory, the shards are
-//! instead taken in slices, one after another.
+//! has, so the requests of all shards of a range are gathered into one. If its accumulators would exceed a worker's memory, the
+//! shards are instead taken in slices, one after another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use duet_protocol::{Digest, Round, Secret};
 
 use super::leases::{Work, count_late_workers};
 use super::membership::Membership;
+use super::partition::list_candidates;
 use crate::aggregation::{
-    AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, Source, StoredBatch, TotalQuery, Vote,
+    AggregationCommand, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, Source, StoredBatch, TotalQuery, Vote,
 };
-use crate::{WorkerCommand, WorkerId};
+use crate::{RangeId, WorkerCommand, WorkerId};
 
 /// Requests wait for the other shards' until neither a request nor a build has come for this long. Two operators whose shards have reached
 /// different passes would otherwise wait for each other.
@@ -33,10 +35,18 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The further passes of one round.
 pub(super) struct Passes {
     round: Round,
+    shard_count: u32,
     requests: BTreeSet<TotalQuery>,
     /// When a request or a build last arrived.
     progress_time: Duration,
     passes: Vec<PassWork>,
+}
+
+/// The shards of one range, and the most rows that its passes may have at once.
+pub(super) struct RangeBudget {
+    pub(super) range: RangeId,
+    pub(super) shards: Range<u32>,
+    pub(super) max_row_count: usize,
 }
 
 struct PassWork {
@@ -49,7 +59,7 @@ struct PassWork {
 struct PartWork {
     multiset_hash: MultisetHash,
     batches: Arc<Vec<StoredBatch>>,
-    /// The first attempt goes to this worker, and each further one to the next in the order of the IDs.
+    /// The first attempt goes to this worker, and each further one to the next of [`list_candidates`].
     first_worker: WorkerId,
     attempt_count: usize,
     next_attempt_time: Duration,
@@ -59,13 +69,14 @@ struct PartWork {
 }
 
 impl Passes {
-    pub(super) fn new(round: Round) -> Self {
-        Self { round, requests: BTreeSet::new(), progress_time: Duration::ZERO, passes: Vec::new() }
+    pub(super) fn new(round: Round, shard_count: u32) -> Self {
+        Self { round, shard_count, requests: BTreeSet::new(), progress_time: Duration::ZERO, passes: Vec::new() }
     }
 
     pub(super) fn handle_request(&mut self, now: Duration, query: TotalQuery) {
         let is_new = query.round == self.round
             && query.kind != PassKind::Predicted
+            && query.shard_index < self.shard_count
             && !self.passes.iter().any(|work| work.pass.answers_query(&query));
         if is_new && self.requests.insert(query) {
             self.progress_time = now;
@@ -137,12 +148,16 @@ impl Passes {
         self.has_requests() && (now >= self.progress_time + timeout || unbuilt_shards.is_subset(&requested()))
     }
 
-    /// Returns whether [`Self::start_passes`] may be called. If the passes so far and the requests together have more than
-    /// `max_row_count` rows, it first drops those passes, as soon as their totals have been computed.
-    pub(super) fn make_room(&mut self, now: Duration, max_row_count: usize, unbuilt_shards: &BTreeSet<u32>) -> bool {
-        let row_counts = self.passes.iter().map(|work| work.pass.count_rows());
-        if row_counts.chain(self.requests.iter().map(|query| query.widths.count_rows())).sum::<usize>() <= max_row_count
-        {
+    /// Returns whether [`Self::start_passes`] may be called. If the passes so far and the requests together exceed one of
+    /// `budgets`, it first drops those passes, as soon as their totals have been computed.
+    pub(super) fn make_room(&mut self, now: Duration, budgets: &[RangeBudget], unbuilt_shards: &BTreeSet<u32>) -> bool {
+        let fits = |budget: &RangeBudget| {
+            let started = self.passes.iter().flat_map(|work| work.pass.shards.range(budget.shards.clone()));
+            let requested = self.list_requests(budget).map(|query| &query.widths);
+            started.map(|(_, widths)| widths).chain(requested).map(RowWidths::count_rows).sum::<usize>()
+                <= budget.max_row_count
+        };
+        if budgets.iter().all(fits) {
             return true;
         }
         let requested_shards = BTreeSet::from_iter(self.requests.iter().map(|query| query.shard_index));
@@ -158,14 +173,22 @@ impl Passes {
         self.passes.is_empty()
     }
 
-    /// Turns the first requests, with up to `max_row_count` rows but at least one shard, into passes whose parts are
-    /// `partition`. Returns all passes.
+    /// Returns the requests for the shards of `budget`.
+    pub(super) fn list_requests(&self, budget: &RangeBudget) -> impl Iterator<Item = &TotalQuery> {
+        self.requests.iter().filter(|query| budget.shards.contains(&query.shard_index))
+    }
+
+    pub(super) fn list_passes(&self) -> Vec<Arc<FurtherPass>> {
+        self.passes.iter().map(|work| work.pass.clone()).collect()
+    }
+
+    /// Turns the first requests that fit in `budget`, but at least one, into passes whose parts are `partition`.
     pub(super) fn start_passes(
         &mut self,
         multiset_key: &Secret,
         partition: BTreeMap<WorkerId, Vec<StoredBatch>>,
-        max_row_count: usize,
-    ) -> Vec<Arc<FurtherPass>> {
+        budget: &RangeBudget,
+    ) {
         let hash_part = |(worker, batches): (_, Vec<StoredBatch>)| {
             let uploads = batches.iter().map(|batch| batch.uploads);
             (worker, MultisetHash::from_uploads(multiset_key, uploads), Arc::new(batches))
@@ -173,9 +196,12 @@ impl Passes {
         let partition: Vec<_> = partition.into_iter().map(hash_part).collect();
         let mut row_count = 0;
         let fits = |query: &TotalQuery| {
+            if !budget.shards.contains(&query.shard_index) {
+                return false;
+            }
             let is_first = row_count == 0;
             row_count += query.widths.count_rows();
-            is_first || row_count <= max_row_count
+            is_first || row_count <= budget.max_row_count
         };
         let mut requests = Vec::from_iter(self.requests.extract_if(.., fits));
         while let Some(kind) = requests.first().map(|query| query.kind) {
@@ -195,39 +221,40 @@ impl Passes {
                     vote: Vote::new(usize::MAX),
                 };
             self.passes.push(PassWork {
-                pass: Arc::new(FurtherPass::new(self.round, kind, shards)),
+                pass: Arc::new(FurtherPass::new(self.round, budget.range, kind, shards)),
                 parts: partition.iter().map(create_part).collect(),
                 result_time: Duration::ZERO,
             });
         }
-        self.passes.iter().map(|work| work.pass.clone()).collect()
     }
 
     /// Starts each part on as many workers as could decide it. One whose lease has expired is joined by an idle worker.
     pub(super) fn assign_parts(&mut self, now: Duration, membership: &mut Membership, copy_count: usize) {
-        let workers = membership.list_active_ids();
+        let active_count = membership.list_active().count();
         let parts = self.passes.iter().flat_map(|work| &work.parts);
         let mut busy_workers = BTreeSet::from_iter(parts.flat_map(|part| part.running_workers.iter().copied()));
         membership.leases.set_holders(now, Work::Part, &busy_workers);
         let pass_duration = membership.create_duration_estimator()(UPDATE_BATCH_SIZE);
         let expired =
             membership.leases.list_expired(now, Work::Part, |_, wait| pass_duration.max(wait.unwrap_or_default()));
-        let has_one_evaluator = membership.find_only_evaluator().is_some();
-        for work in self.passes.iter_mut().filter(|_| !workers.is_empty()) {
+        for work in self.passes.iter_mut().filter(|_| active_count > 0) {
+            let range = work.pass.range;
+            let evaluators = membership.list_active().filter(|worker| worker.role.evaluates_uploads());
+            let has_spare_evaluator = evaluators.filter(|worker| worker.range == range).count() > 1;
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
-            let voter_count = if work.pass.kind == PassKind::Replicated { workers.len().max(copy_count) } else { 1 };
+            let voter_count = if work.pass.kind == PassKind::Replicated { active_count.max(copy_count) } else { 1 };
             for part in &mut work.parts {
                 part.vote.set_worker_count(voter_count);
                 let missing_count = part.vote.count_missing_results();
                 let timely_count =
                     part.running_workers.len() - count_late_workers(&expired, &part.running_workers, missing_count);
                 for _ in (timely_count..missing_count).filter(|_| now >= part.next_attempt_time) {
-                    let first_index = workers.partition_point(|worker| *worker < part.first_worker);
-                    let worker = workers[(first_index + part.attempt_count) % workers.len()];
+                    let workers = list_candidates(range, part.first_worker, membership);
+                    let worker = workers[part.attempt_count % workers.len()];
                     part.attempt_count += 1;
                     let is_repetition = part.running_workers.len() >= missing_count;
                     let is_idle = !busy_workers.contains(&worker)
-                        && (has_one_evaluator || membership.workers[&worker].role.evaluates_uploads());
+                        && (!has_spare_evaluator || membership.workers[&worker].role.evaluates_uploads());
                     if part.running_workers.contains(&worker) || is_repetition && !is_idle {
                         continue;
                     }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use duet_control::aggregation::{
-    AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassKind, RowWidths, Source, TotalQuery,
-    Verification,
+    AggregationCommand, AggregationEvent, FurtherPass, MultisetHash, PartId, PassId, PassKind, RowWidths, Source,
+    TotalQuery, Verification,
 };
-use duet_control::{ShardBuild, WorkerCommand};
+use duet_control::{RangeId, ShardBuild, WorkerCommand};
 use duet_dpf::Width;
 use duet_ledger::SegmentId;
 use duet_protocol::{Round, Version};
@@ -43,7 +43,7 @@ fn end_part(harness: &mut Harness, (number, id): (u64, PartId), digest: Option<u
 
 fn count_finished_passes(harness: &Harness) -> usize {
     let plan = harness.scheduler.get_plan().unwrap();
-    plan.sources.keys().filter(|key| key.is_some() && !plan.running_passes.contains(key)).count()
+    plan.sources.keys().filter(|key| matches!(key, PassId::Further(_)) && !plan.running_passes.contains(key)).count()
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_plan_names_a_running_part_unless_it_needs_a_vote() {
         let source =
             Source { worker: harness.workers[&number].session.worker, digest: Some(id.compute_digest(&[].into())) };
         let expected = (kind == PassKind::Widened).then(|| vec![source]);
-        assert_eq!(harness.scheduler.get_plan().unwrap().sources.get(&Some(id.pass)), expected.as_ref());
+        assert_eq!(harness.scheduler.get_plan().unwrap().sources.get(&PassId::Further(id.pass)), expected.as_ref());
     }
 }
 
@@ -149,7 +149,7 @@ fn a_result_over_other_uploads_does_not_end_a_part() {
 fn a_legacy_upload_enters_no_pass_that_releases_checksums_or_narrow_totals() {
     let accepts_legacy_uploads = |kind, width| {
         let shards = [(0, RowWidths::new(&[Some(Width::Bits32), None, Some(width)]))];
-        FurtherPass::new(Round(0), kind, shards.into()).accepts_legacy_uploads()
+        FurtherPass::new(Round(0), RangeId::WHOLE, kind, shards.into()).accepts_legacy_uploads()
     };
     assert!(accepts_legacy_uploads(PassKind::Replicated, Width::Bits32));
     assert!(!accepts_legacy_uploads(PassKind::Replicated, Width::Bits16));

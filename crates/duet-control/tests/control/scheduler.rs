@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use duet_control::aggregation::{AccumulatorReport, AggregationCommand, AggregationEvent, MultisetHash, UploadSet};
+use duet_control::aggregation::{
+    AccumulatorReport, AggregationCommand, AggregationEvent, MultisetHash, PassId, UploadSet,
+};
 use duet_control::{
-    Conditions, Event, Notice, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo, WorkerLoad,
+    Conditions, Event, Notice, RangeId, Registration, Scheduler, Session, Task, WorkerCommand, WorkerId, WorkerInfo,
+    WorkerLoad,
 };
 use duet_ledger::{BlobId, BlockBody, Policy};
 use duet_protocol::http::ErrorCode;
@@ -148,7 +151,8 @@ pub fn find_plan_members(commands: &Commands) -> Option<BTreeSet<WorkerId>> {
         WorkerCommand::SetPlan(plan) => Some(plan),
         _ => None,
     })?;
-    let sources = plan.sources.get(&None).filter(|_| !plan.running_passes.contains(&None))?;
+    let pass = PassId::First(RangeId::WHOLE);
+    let sources = plan.sources.get(&pass).filter(|_| !plan.running_passes.contains(&pass))?;
     Some(sources.iter().map(|source| source.worker).collect())
 }
 

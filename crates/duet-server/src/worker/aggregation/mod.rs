@@ -77,7 +77,7 @@ impl Aggregator {
     ) -> Self {
         let loader = Arc::new(KeyLoader::new(shared, storage.clone()));
         let first_pass = Arc::new(FirstPass::new(shared, loader.clone()));
-        let plans = Arc::<Plans>::default();
+        let plans = Arc::new(Plans::new(shared.identity.deployment.get_geometry()));
         let further_passes = Arc::new(FurtherPasses::new(shared, loader, first_pass.clone(), plans.clone()));
         let reducer =
             Arc::new(Reducer::new(shared, network.clone(), plans.clone(), first_pass.clone(), further_passes.clone()));

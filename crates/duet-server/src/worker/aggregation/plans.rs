@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use duet_control::aggregation::{FurtherPass, MultisetHash, PassKind, ReducePlan, Source, TotalQuery};
-use duet_protocol::Round;
+use duet_control::aggregation::{FurtherPass, MultisetHash, PassId, PassKind, ReducePlan, Source, TotalQuery};
+use duet_protocol::{Geometry, Round};
 use tokio::sync::watch;
 
 use crate::worker::view::wait_for_value;
 
-#[derive(Default)]
 pub(super) struct Plans {
+    geometry: Geometry,
     /// The primary sends a plan only for a round whose seal both operators have signed.
     pub(super) plan: watch::Sender<Option<Arc<ReducePlan>>>,
     /// The primary announces a pass before any plan that names it.
@@ -24,6 +24,10 @@ pub(super) struct PlannedPass<'a> {
 }
 
 impl Plans {
+    pub(super) fn new(geometry: Geometry) -> Self {
+        Self { geometry, plan: watch::Sender::default(), passes: watch::Sender::default() }
+    }
+
     pub(super) async fn wait_for_plan(&self, round: Round) -> Arc<ReducePlan> {
         wait_for_value(&self.plan, |plan| plan.clone().filter(|plan| plan.round == round)).await
     }
@@ -66,9 +70,13 @@ impl Plans {
 
     fn find_pass<'a>(&self, plan: Option<&'a ReducePlan>, query: &TotalQuery) -> Option<PlannedPass<'a>> {
         let (plan, passes) = (plan.filter(|plan| plan.round == query.round)?, self.passes.borrow());
-        let further_passes = passes.iter().filter(|pass| pass.answers_query(query)).map(|pass| Some(pass.id));
-        (query.kind == PassKind::Predicted).then_some(None).into_iter().chain(further_passes).find_map(|key| {
-            Some(PlannedPass { sources: plan.sources.get(&key)?, is_running: plan.running_passes.contains(&key) })
-        })
+        let answers_query = |id: &PassId| match id {
+            PassId::First(range) => {
+                query.kind == PassKind::Predicted && range.get_shards(self.geometry).contains(&query.shard_index)
+            }
+            PassId::Further(id) => passes.iter().any(|pass| pass.id == *id && pass.answers_query(query)),
+        };
+        let (id, sources) = plan.sources.iter().find(|(id, _)| answers_query(id))?;
+        Some(PlannedPass { sources, is_running: plan.running_passes.contains(id) })
     }
 }
