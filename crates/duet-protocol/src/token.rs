@@ -1,6 +1,7 @@
 //! Device tokens: JSON Web Tokens (RFC 7519) whose `cnf` claim holds the device's key (RFC 7800) or its thumbprint
 //! (RFC 9449).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use base64::Engine;
@@ -62,9 +63,23 @@ pub fn issue_token(issuer_key: &SigningKey, subject: &str, device_key: &PublicKe
 pub struct VerifiedToken {
     device: DeviceId,
     confirmation: Confirmation,
+    /// `nbf` to `exp`, in Unix seconds.
+    validity: RangeInclusive<f64>,
 }
 
 impl VerifiedToken {
+    /// Checks that the token is valid at `unix_time`, which may be another time than that of [`verify_token`].
+    pub fn check_validity(&self, unix_time: Duration) -> Result<(), TokenError> {
+        let (unix_seconds, (start, end)) = (unix_time.as_secs_f64(), self.validity.clone().into_inner());
+        if end > unix_seconds + f64::from(MAX_VALIDITY_DAYS) * 86_400.0 + CLOCK_LEEWAY_SECONDS {
+            Err(TokenError::DistantExpiry)
+        } else if !(start - CLOCK_LEEWAY_SECONDS..=end + CLOCK_LEEWAY_SECONDS).contains(&unix_seconds) {
+            Err(TokenError::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Returns the device that the token names. Whoever presented the token may not be that device.
     pub fn get_subject(&self) -> DeviceId {
         self.device
@@ -95,8 +110,10 @@ pub fn verify_token(issuers: &[IssuerKey], token: &str, unix_time: Duration) -> 
     if !issuers.iter().filter_map(|issuer| create_decoding_key(issuer, algorithm)).any(has_signed) {
         return Err(TokenError::UnknownIssuer);
     }
-    claims.validate(unix_time.as_secs_f64())?;
-    Ok(VerifiedToken { device: claims.get_device(), confirmation: claims.cnf })
+    claims.check_audience()?;
+    let (device, validity) = (claims.get_device(), claims.nbf.unwrap_or(0.0)..=claims.exp);
+    let token = VerifiedToken { device, confirmation: claims.cnf, validity };
+    token.check_validity(unix_time).map(|()| token)
 }
 
 fn parse_claims(token: &str) -> Result<Claims, TokenError> {
@@ -158,21 +175,12 @@ impl Claims {
         DeviceId(hash_value(Domain::Device, &self.sub).truncate())
     }
 
-    fn validate(&self, unix_seconds: f64) -> Result<(), TokenError> {
+    fn check_audience(&self) -> Result<(), TokenError> {
         let audiences = match &self.aud {
             Audience::One(audience) => std::slice::from_ref(audience),
             Audience::Several(audiences) => audiences,
         };
-        let validity = self.nbf.unwrap_or(0.0) - CLOCK_LEEWAY_SECONDS..=self.exp + CLOCK_LEEWAY_SECONDS;
-        if !audiences.iter().any(|audience| audience == AUDIENCE) {
-            Err(TokenError::Malformed)
-        } else if self.exp > unix_seconds + f64::from(MAX_VALIDITY_DAYS) * 86_400.0 + CLOCK_LEEWAY_SECONDS {
-            Err(TokenError::DistantExpiry)
-        } else if !validity.contains(&unix_seconds) {
-            Err(TokenError::Expired)
-        } else {
-            Ok(())
-        }
+        if audiences.iter().any(|audience| audience == AUDIENCE) { Ok(()) } else { Err(TokenError::Malformed) }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use duet_control::KeyWindow;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::token::{VerifiedToken, verify_token};
+use duet_protocol::token::VerifiedToken;
 use duet_protocol::{
     DeviceId, OpeningKey, Party, Request, RequestKind, SealingKeyId, SealingKeys, WorkerSecrets, select_token,
 };
@@ -21,6 +21,7 @@ use super::Identity;
 use super::admission::TicketIssuer;
 use super::compute::{Compute, Priority};
 use super::key_lookups::KeyLookups;
+use super::token_verifier::TokenVerifier;
 use super::view::View;
 use crate::Failure;
 use crate::api::{GetOpeningSeed, SecretShare};
@@ -59,6 +60,7 @@ pub(crate) struct Keyring {
     uplink: Arc<Uplink>,
     clock: Arc<Clock>,
     view: Arc<View>,
+    tokens: TokenVerifier,
     lookups: Mutex<KeyLookups>,
     secrets: Mutex<Option<WorkerSecrets>>,
     opening_keys: Mutex<LruCache<SealingKeyId, Arc<OnceCell<Arc<OpeningKey>>>>>,
@@ -73,7 +75,9 @@ impl Keyring {
         view: Arc<View>,
     ) -> Self {
         let opening_keys = Mutex::new(LruCache::new(MAX_OPENING_KEYS));
+        let issuers = identity.deployment.get_profile(identity.party).token_issuers.clone();
         Self {
+            tokens: TokenVerifier::new(identity.party, issuers),
             identity,
             compute,
             uplink,
@@ -100,15 +104,10 @@ impl Keyring {
 
     /// Verifies this operator's part of `bearer_token`.
     pub(crate) fn verify_token(&self, bearer_token: String) -> Result<Token, Failure> {
-        let party = self.identity.party;
-        let issuers = &self.identity.deployment.get_profile(party).token_issuers;
         let unix_time = self.clock.find_agreed_time();
         let unix_time = unix_time.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker is starting"))?;
-        let claims = verify_token(issuers, select_token(&bearer_token, party), unix_time);
-        let claims = claims.map_err(|error| Failure::from_token_error(party, error))?;
-        if party == Party::Leader {
-            claims.check_peer_subject(select_token(&bearer_token, Party::Helper))?;
-        }
+        let claims = self.tokens.verify_token(&bearer_token, unix_time);
+        let claims = claims.map_err(|error| Failure::from_token_error(self.identity.party, error))?;
         Ok(Token { claims, text: bearer_token })
     }
 

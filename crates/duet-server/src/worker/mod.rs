@@ -41,6 +41,7 @@ mod release_log;
 mod session;
 mod shutdown;
 mod storage;
+mod token_verifier;
 mod utilization;
 mod view;
 mod voting;

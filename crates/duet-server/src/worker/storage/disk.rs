@@ -52,6 +52,10 @@ pub trait Disk: Send + Sync {
     fn salvage_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.read_file(name)
     }
+    /// Frees the memory that caches the file `name`. A failure has no effect but that the memory stays in use.
+    fn evict_file(&self, _name: String) -> BoxFuture<'static, ()> {
+        async {}.boxed()
+    }
     /// Deletes the file `name`. A loss of power may undo that.
     fn remove_file(&self, name: String) -> BoxFuture<'_, io::Result<()>>;
 }
@@ -164,11 +168,14 @@ impl Disk for FileSystemDisk {
     fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.run_operation(name, |path| {
             let file = File::open(path)?;
-            // The file was synced, so all of its pages can be dropped. A failure to do so says nothing about the file.
-            #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::other)?;
+            // A failure to drop the pages says nothing about the file.
+            evict_pages(&file).map_err(io::Error::other)?;
             read_contents(file)
         })
+    }
+
+    fn evict_file(&self, name: String) -> BoxFuture<'static, ()> {
+        self.run_operation(name, |path| evict_pages(&File::open(path)?)).map(drop).boxed()
     }
 
     fn salvage_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
@@ -224,6 +231,14 @@ pub(super) fn is_disk_error(error: &io::Error) -> bool {
 /// Returns the size of a file in bytes, or `EFBIG` if it exceeds [`MAX_FILE_BYTES`].
 fn get_valid_size(metadata: fs::Metadata) -> io::Result<usize> {
     if metadata.len() > MAX_FILE_BYTES { Err(Errno::FBIG.into()) } else { Ok(metadata.len() as usize) }
+}
+
+/// Every file is synced when it is written, so all of its pages can be dropped from the page cache.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn evict_pages(file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
 }
 
 fn read_contents(mut file: File) -> io::Result<Payload> {

@@ -31,7 +31,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::scrubber::run_scrubber;
-use self::store::{BlobStore, is_out_of_space};
+use self::store::{BlobStore, format_name, is_out_of_space};
 use crate::Failure;
 use crate::api::{LocateBlob, ReadBlob, ReadList, StoreBlob};
 use crate::gateway::Uplink;
@@ -180,7 +180,7 @@ impl Storage {
         self: Arc<Self>,
         StoreBlob { id, bytes }: StoreBlob,
     ) -> Result<Result<(), Failure>> {
-        Ok(self.store_locally(id, check_hash(id, bytes)?).await)
+        Ok(self.write_copy(id, check_hash(id, bytes)?, false).await)
     }
 
     pub(crate) async fn handle_read_blob(
@@ -236,13 +236,23 @@ impl Storage {
     }
 
     pub(crate) async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
+        self.write_copy(id, bytes, self.view.get_role().evaluates_uploads()).await
+    }
+
+    /// A segment stays in the page cache only if `may_evaluate`. The next one then reuses the pages, which takes a fifth of the
+    /// time of new ones in a virtual machine (`journal/cost-of-a-byte.md`).
+    async fn write_copy(&self, id: BlobId, bytes: Payload, may_evaluate: bool) -> Result<(), Failure> {
         self.check_space_for(&id)?;
         // The disk can become full while a segment waits for earlier ones.
         let is_allowed = || self.check_space_for(&id).is_ok();
         self.store.write_conditionally(id, bytes, is_allowed).await.map_err(|error| match is_out_of_space(&error) {
             true => create_disk_full_failure(),
             false => Failure::from_outage("a worker cannot write to its disk", error),
-        })
+        })?;
+        if matches!(id, BlobId::Segment(_)) && !may_evaluate {
+            tokio::spawn(self.store.get_disk().evict_file(format_name(id)));
+        }
+        Ok(())
     }
 
     pub(crate) fn check_space(&self) -> Result<(), Failure> {
