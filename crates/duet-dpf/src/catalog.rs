@@ -13,8 +13,8 @@ use crate::sections::Sections;
 use crate::serving::ROWS_PER_LEAF;
 use crate::shares::HEADER_BYTES;
 use crate::slots::SlotHash;
-use crate::tree::{Arity, SENT_WORD_COUNT, Shape};
-use crate::update::{PayloadHash, locate_payloads};
+use crate::tree::{Arity, Packing, Shape};
+use crate::update::{BASIS_BYTES, PayloadHash, locate_payloads};
 use crate::{CatalogRange, Error, Party};
 
 /// The largest catalog. Its model takes 18 GB, and the error of the sparsity check is about 2^26 / 2^63.
@@ -97,7 +97,12 @@ impl Catalog {
     /// Returns the size of an update key's public share.
     pub fn update_public_bytes(&self) -> usize {
         let payload_bytes = locate_payloads(self, 0).count_packed_bytes();
-        HEADER_BYTES + self.update_shape().count_packed_bytes(SENT_WORD_COUNT) + size_of::<Nonce>() + payload_bytes
+        HEADER_BYTES + self.update_shape().count_packed_bytes(Packing::Coded) + size_of::<Nonce>() + payload_bytes
+    }
+
+    /// Returns the size of the public share of a [compact](crate::generate_compact_update) update key.
+    pub fn count_compact_public_bytes(&self) -> usize {
+        HEADER_BYTES + self.update_shape().count_packed_bytes(Packing::Compact) + size_of::<Nonce>() + BASIS_BYTES
     }
 
     /// Returns the size of the secret share of an update key for `party`. Only the checks need more than its root.
@@ -116,7 +121,7 @@ impl Catalog {
     /// Returns the bytes of a public share that hold the levels of a [`SessionTree`](crate::SessionTree). They are
     /// the same in its fetch key and its update key, and follow the 16-byte nonce that identifies the tree.
     pub fn locate_shared_levels(&self) -> Range<usize> {
-        HEADER_BYTES..HEADER_BYTES + self.fetch_shape().count_packed_bytes(SENT_WORD_COUNT)
+        HEADER_BYTES..HEADER_BYTES + self.fetch_shape().count_packed_bytes(Packing::Coded)
     }
 
     /// Returns the size of either secret share of a fetch key.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Backend, MAX_CATALOG_ROWS, MAX_ROWS};
+use crate::{Backend, MAX_CATALOG_ROWS, MAX_COMPACT_ROWS, MAX_ROWS};
 
 /// Why a key could not be generated or decoded. No variant holds a row index, a value or a seed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,9 @@ pub enum Error {
     /// A key was requested for more than [`MAX_ROWS`] rows.
     #[error("a key holds at most {MAX_ROWS} rows, but the request has {0}")]
     TooManyRows(usize),
+    /// A compact key was requested for more than [`MAX_COMPACT_ROWS`] rows.
+    #[error("a compact key holds at most {MAX_COMPACT_ROWS} rows, but the update has {0}")]
+    TooManyCompactRows(usize),
     /// A requested row is not in the catalog.
     #[error("a row index is not below row_count={row_count}")]
     RowOutOfRange {

@@ -76,16 +76,18 @@ pub use partial_check::PartialCheck;
 pub use range::{CheckedRows, RangeAnswer, RangeChallenge, RangeChoices, RangeLimits, Verdict};
 pub use sections::get_default_section_rows;
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};
-pub use shares::{KeyShares, Party};
+pub use shares::{COMPACT_FORMAT_VERSION, KeyShares, Party};
 pub use totals::{RowTotal, Sign, Width, combine_totals, count_total_bytes};
 pub use tree::SessionTree;
 pub use update::{
-    Accumulator, Evaluator, Layout, LegacyUpdateKey, UpdateKey, corrupt_update, generate_update,
-    generate_update_from_totals, verify_update,
+    Accumulator, Evaluator, Layout, LegacyUpdateKey, UpdateKey, corrupt_update, generate_compact_update,
+    generate_update, generate_update_from_totals, verify_update,
 };
 
 /// The most rows that one key can fetch or update.
 pub const MAX_ROWS: usize = 300;
+/// The most rows of a [compact](generate_compact_update) update key: one for each cuckoo table.
+pub const MAX_COMPACT_ROWS: usize = slots::TABLE_COUNT;
 /// Lanes in a row: a 64-number embedding and 4 auxiliary lanes.
 pub const LANE_COUNT: usize = 68;
 /// The first lanes of a row, which hold its embedding.

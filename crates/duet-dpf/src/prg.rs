@@ -43,6 +43,7 @@ pub(crate) mod context {
     pub(crate) const UPLOAD_SECRET: &str = "duet-dpf v3 upload secret";
     pub(crate) const ZERO_TAG: &str = "duet-dpf v3 zero tag";
     pub(crate) const PARITY_MATRIX: &str = "duet-dpf v3 parity matrix";
+    pub(crate) const PAYLOAD_MASKS: &str = "duet-dpf v3 payload masks";
     pub(crate) const ANSWER_SALT: &str = "duet-dpf v3 answer salt";
     pub(crate) const CHECK_ID: &str = "duet-dpf v3 check ID";
     pub(crate) const COMPARISON_KEY: &str = "duet-dpf v3 comparison key";

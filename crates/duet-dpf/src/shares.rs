@@ -7,6 +7,8 @@ use crate::prg::{Nonce, Seed};
 
 /// The first byte of the public share of both kinds of key.
 pub(crate) const FORMAT_VERSION: u8 = 3;
+/// Replaces it in a compact update key.
+pub const COMPACT_FORMAT_VERSION: u8 = 128 + FORMAT_VERSION;
 /// The format version and the nonce of the tree.
 pub(crate) const HEADER_BYTES: usize = 1 + size_of::<Nonce>();
 

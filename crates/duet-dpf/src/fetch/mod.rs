@@ -16,7 +16,7 @@ use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, Seed, context, derive_round_
 use crate::serving::{QUAD_ROWS, ROWS_PER_LEAF};
 use crate::shares::{FORMAT_VERSION, decode_header, decode_root};
 use crate::slots::{Placement, SLOT_COUNT, TABLE_COUNT};
-use crate::tree::{SENT_WORD_COUNT, list_positions};
+use crate::tree::{Packing, list_positions};
 use crate::{Catalog, Error, KeyShares, Party, SessionTree};
 
 /// A leaf expands to a block with the bits of its rows, and a block that starts with those of its quads.
@@ -44,7 +44,7 @@ pub fn generate_session(
     rows: &[u32],
     rng: &mut dyn CryptoRng,
 ) -> Result<(KeyShares, FetchDecoder, SessionTree), Error> {
-    let tree = SessionTree::generate(catalog, list_positions(catalog, rows.iter().copied())?, rng);
+    let tree = SessionTree::generate(catalog, list_positions(catalog, rows.iter().copied())?, Packing::Coded, rng);
     let SessionTree { requested_positions, plan, nonce, roots, states, .. } = &tree;
     // Rows and quads have the same slots in the answer as their nodes have in the update key.
     let [leaves, _, quads, active_rows] = plan.levels.last_chunk().expect("an update key adds three levels");
@@ -100,10 +100,10 @@ impl FetchKey {
         let (nonce, body) = decode_header(FORMAT_VERSION, public_share, catalog.fetch_public_bytes())?;
         let (root, _) = decode_root(secret_share, catalog.fetch_secret_bytes())?;
         let shape = catalog.fetch_shape();
-        let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes(SENT_WORD_COUNT));
+        let (packed_tree, word_bytes) = body.split_at(shape.count_packed_bytes(Packing::Coded));
         let mut words = Vec::with_capacity(SELECTION_WORDS.count_bytes() + shape.encoded_bytes());
         SELECTION_WORDS.unpack_words(word_bytes, &mut words);
-        let mut lists = shape.unpack_tree(packed_tree, SENT_WORD_COUNT, &mut words);
+        let mut lists = shape.unpack_tree(packed_tree, Packing::Coded, &mut words);
         lists.push(SELECTION_WORDS);
         fill_parity_words(&mut words, &lists)?;
         Ok(Self { party, nonce: *nonce, root: *root, words })

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::rngs::ChaCha12Rng;
 use rand::{CryptoRng, RngExt, SeedableRng};
 
-use super::{Arity, LevelWords, TreePlan, expand_root};
+use super::{Arity, LevelWords, Packing, TreePlan, expand_root};
 use crate::Catalog;
 use crate::coding::Solver;
 use crate::prg::{Block, CONTROL_MASK, Cipher, Nonce, Seed, context, get_control_bit};
@@ -39,8 +39,13 @@ pub struct SessionTree {
 
 impl SessionTree {
     /// Generates the levels down to the leaves of a fetch key.
-    pub(crate) fn generate(catalog: &Catalog, requested_positions: Vec<u32>, rng: &mut dyn CryptoRng) -> Self {
-        let (shape, plan) = (catalog.fetch_shape(), TreePlan::new(catalog, &requested_positions, rng));
+    pub(crate) fn generate(
+        catalog: &Catalog,
+        requested_positions: Vec<u32>,
+        packing: Packing,
+        rng: &mut dyn CryptoRng,
+    ) -> Self {
+        let (shape, plan) = (catalog.fetch_shape(), TreePlan::new(catalog, &requested_positions, packing, rng));
         let (nonce, roots): (Nonce, [Seed; 2]) = rng.random();
         let [leader_states, helper_states] = roots.each_ref().map(|root| expand_root(shape, &nonce, root));
         let mut top_words: Vec<Block> = leader_states.iter().zip(&helper_states).map(|(a, b)| a ^ b).collect();
@@ -86,9 +91,9 @@ impl SessionTree {
                 children = self.plan.payloads.iter().map(|leaf| Placement { table: leaf.table / 2, ..*leaf }).collect();
                 children.sort_unstable_by_key(|leaf| leaf.index);
             }
-            let parents = (&levels[level][..], &self.plan.solvers[level]);
+            let parents = (&levels[level][..], self.plan.solvers.get(level));
             let (words, states) = generate_level(&cipher, arity, parents, &self.states, &children, rng);
-            words.pack_words(&mut self.public_share);
+            words.pack_words(self.plan.packing, &mut self.public_share);
             (self.states, self.sibling_states) = states.into_iter().unzip();
         }
     }
@@ -101,10 +106,11 @@ impl fmt::Debug for SessionTree {
 }
 
 /// Returns the words that correct the children of `parents`, and the states of each of `children` and of its sibling.
+/// Without a solver, all slots of a table get the same word.
 fn generate_level(
     cipher: &Cipher,
     arity: Arity,
-    (parents, solver): (&[Placement], &Solver),
+    (parents, solver): (&[Placement], Option<&Solver>),
     parent_states: &[StatePair],
     children: &[Placement],
     rng: &mut dyn CryptoRng,
@@ -129,7 +135,10 @@ fn generate_level(
         }
         balance_word(word, get_position(&family[0]));
     }
-    words.solve_free_words(solver);
+    match solver {
+        Some(solver) => words.solve_free_words(solver),
+        None => words.repeat_words(parents),
+    }
     for word in words.blocks.chunks_exact_mut(child_count) {
         balance_word(word, child_count - 1);
     }

@@ -15,8 +15,8 @@ use std::ops::Range;
 
 pub use generate::SessionTree;
 pub(crate) use generate::StatePair;
-pub(crate) use packing::SENT_WORD_COUNT;
-pub(crate) use plan::{TreePlan, find_placement, list_positions};
+pub(crate) use packing::Packing;
+pub(crate) use plan::{PayloadCode, TreePlan, find_placement, list_positions};
 
 use crate::blocks::AlignedBlocks;
 use crate::prg::{BLOCK_BYTES, Block, CONTROL_MASK, Nonce, Seed, context, derive_bytes, gather_bits, spread_bits};

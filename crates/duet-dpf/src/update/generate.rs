@@ -7,6 +7,7 @@ use std::ops::{Add, BitXor};
 use bytemuck::Pod;
 use rand::{CryptoRng, RngExt};
 
+use super::basis::BASIS_COUNT;
 use super::payload::{decode_expansion, encode_payload};
 use super::{LEAF_BLOCKS, locate_payloads};
 use crate::coding::{Solver, WordList};
@@ -14,10 +15,12 @@ use crate::lane_pairs::pair_total;
 use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::{Proof, sum_sibling_products};
 use crate::range::deal_transfers;
-use crate::shares::HEADER_BYTES;
+use crate::shares::{COMPACT_FORMAT_VERSION, HEADER_BYTES};
 use crate::slots::Placement;
-use crate::tree::{SENT_WORD_COUNT, StatePair, find_placement, list_positions};
-use crate::{Catalog, EMBEDDING_LANE_COUNT, Error, KeyShares, LANE_COUNT, Row, RowTotal, SessionTree};
+use crate::tree::{Packing, PayloadCode, StatePair, find_placement, list_positions};
+use crate::{
+    Catalog, EMBEDDING_LANE_COUNT, Error, KeyShares, LANE_COUNT, MAX_COMPACT_ROWS, Row, RowTotal, SessionTree,
+};
 
 /// Generates the key that adds each value in `rows` to its row, with their checksums and what both checks need.
 ///
@@ -38,7 +41,22 @@ pub fn generate_update_from_totals(
     rng: &mut impl CryptoRng,
 ) -> Result<(KeyShares, Vec<u32>), Error> {
     let positions = list_positions(catalog, rows.iter().map(|(row, _)| *row))?;
-    build_update(SessionTree::generate(catalog, positions, rng), rows, rng)
+    build_update(SessionTree::generate(catalog, positions, Packing::Coded, rng), rows, rng)
+}
+
+/// Like [`generate_update`], for at most [`MAX_COMPACT_ROWS`] rows, with a public share of an eighth of the size.
+///
+/// The operators see that a key is compact, so that choice must depend only on public facts.
+pub fn generate_compact_update(
+    catalog: &Catalog,
+    rows: &[(u32, Row)],
+    rng: &mut impl CryptoRng,
+) -> Result<(KeyShares, Vec<u32>), Error> {
+    if rows.len() > MAX_COMPACT_ROWS {
+        return Err(Error::TooManyCompactRows(rows.len()));
+    }
+    let positions = list_positions(catalog, rows.iter().map(|(row, _)| *row))?;
+    build_update(SessionTree::generate(catalog, positions, Packing::Compact, rng), &add_checksums(rows), rng)
 }
 
 impl SessionTree {
@@ -56,7 +74,7 @@ impl SessionTree {
 /// If `shares` is not an update key for `catalog`.
 pub fn corrupt_update(catalog: &Catalog, shares: &mut KeyShares, level: usize, rng: &mut impl CryptoRng) {
     let shape = catalog.update_shape();
-    let words = shape.locate_packed_words(level % shape.level_count(), SENT_WORD_COUNT);
+    let words = shape.locate_packed_words(level % shape.level_count(), Packing::Coded);
     rng.fill_bytes(&mut shares.public_share[HEADER_BYTES..][words]);
 }
 
@@ -93,10 +111,15 @@ fn build_update(
     let payload_states = Vec::from_iter(plan.payloads.iter().map(|leaf| *states_by_position[&leaf.index]));
     let values = plan.payloads.iter().map(|leaf| pair_total(*values.get(&leaf.index).copied().unwrap_or(&padding)));
     let slot_count = catalog.get_payload_hash().count_slots();
-    let slots = (slot_count, &plan.payload_solver);
+    let slots = (slot_count, &plan.payload_code);
     let payloads = generate_payloads(&nonce, slots, &plan.payloads, &payload_states, values, rng);
     let payloads = Vec::from_iter(payloads.map(|payload| encode_payload(&payload)));
-    locate_payloads(catalog, 0).pack_words(payloads.as_flattened(), &mut public_share);
+    if plan.packing == Packing::Compact {
+        public_share[0] = COMPACT_FORMAT_VERSION;
+        public_share.extend_from_slice(payloads[..BASIS_COUNT].as_flattened());
+    } else {
+        locate_payloads(catalog, 0).pack_words(payloads.as_flattened(), &mut public_share);
+    }
 
     let differences: Vec<(u32, Block)> = leaves.iter().zip(&states).map(|(leaf, [a, b])| (leaf.index, a ^ b)).collect();
     let sibling_products =
@@ -112,7 +135,7 @@ fn build_update(
 /// Returns the payloads between the two that are zero, such that the parties' shares of each of `leaves` differ by its value.
 fn generate_payloads(
     nonce: &Nonce,
-    (slot_count, solver): (usize, &Solver),
+    (slot_count, code): (usize, &PayloadCode),
     leaves: &[Placement],
     states: &[StatePair],
     values: impl Iterator<Item = RowTotal>,
@@ -123,16 +146,26 @@ fn generate_payloads(
     let terms: Vec<[RowTotal; 3]> = (expansions.iter().zip(values))
         .map(|([leader, helper], value)| [decode_expansion(leader), decode_expansion(helper), value])
         .collect();
-    let end_pass = |bit: usize, payloads: &mut [_]| solve_plane(solver, bit / 8, payloads);
-    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), end_pass, rng);
+    let (end_lane_pass, end_checksum_pass): (EndPass<_>, EndPass<_>) = match code {
+        PayloadCode::Parity(solver) => {
+            (Box::new(|bit, payloads| solve_plane(solver, bit / 8, payloads)), Box::new(|_, _| {}))
+        }
+        PayloadCode::Basis(solver) => {
+            (Box::new(solver.create_projection(rng)), Box::new(solver.create_projection(rng)))
+        }
+    };
+    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), end_lane_pass, rng);
     let checksums =
-        solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], |_, _| {}, rng);
+        solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], end_checksum_pass, rng);
     let join_parts = |(lanes, [checksum]): ([Wrapping<i32>; LANE_COUNT], [Wrapping<u64>; 1])| RowTotal {
         lanes: lanes.map(|lane| lane.0),
         checksum: checksum.0,
     };
     lanes.into_iter().zip(checksums).map(join_parts)
 }
+
+/// Receives the bit that a pass has solved, and the payloads between the two that are zero.
+type EndPass<'a, T> = Box<dyn FnMut(usize, &mut [T]) + 'a>;
 
 /// Solves the code for byte `plane` of lanes 0 to 63. Each of its 8 bits is a separate system, so a solved bit stays as it is.
 fn solve_plane(solver: &Solver, plane: usize, payloads: &mut [[Wrapping<i32>; LANE_COUNT]]) {
@@ -153,14 +186,14 @@ fn solve_plane(solver: &Solver, plane: usize, payloads: &mut [[Wrapping<i32>; LA
 /// `terms` holds the leader's expansion, the helper's, and the value. A share is an expansion XOR the selected
 /// payloads, so the payloads that both parties apply do not cancel: they change the carries. But a carry depends only on
 /// lower bits. Each pass over the leaves therefore makes one more bit correct, and keeps the lower ones. `end_pass`
-/// receives that bit, and may change it and higher ones equally in all payloads of a tree.
+/// may change that bit and higher ones, if it keeps the XOR of each leaf's pair of payloads.
 fn solve_payloads<T, const COUNT: usize>(
     slot_count: usize,
     leaves: &[Placement],
     states: &[StatePair],
     terms: &[[RowTotal; 3]],
     select: impl Fn(&RowTotal) -> [T; COUNT],
-    end_pass: impl Fn(usize, &mut [[T; COUNT]]),
+    mut end_pass: EndPass<[T; COUNT]>,
     rng: &mut dyn CryptoRng,
 ) -> Vec<[T; COUNT]>
 where

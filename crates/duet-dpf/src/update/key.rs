@@ -3,15 +3,15 @@
 use std::fmt;
 use std::ops::Range;
 
+use super::basis::expand_basis;
 use super::locate_payloads;
 use crate::coding::fill_parity_words;
 use crate::kernels::KeyParts;
 use crate::memory_checksum::sum_words;
 use crate::prg::{Nonce, Seed, context, derive_round_keys};
 use crate::proof::{PROOF_BYTES, Proof};
-use crate::shares::{FORMAT_VERSION, HEADER_BYTES, decode_header, decode_root};
-use crate::slots::SLOT_COUNT;
-use crate::tree::SENT_WORD_COUNT;
+use crate::shares::{COMPACT_FORMAT_VERSION, FORMAT_VERSION, HEADER_BYTES, decode_header, decode_root};
+use crate::tree::Packing;
 use crate::{Catalog, Error, Party};
 
 const PAYLOADS_OFFSET: usize = size_of::<Seed>() + size_of::<Nonce>();
@@ -36,7 +36,7 @@ impl UpdateKey {
         Self::decode_version(
             catalog,
             party,
-            (FORMAT_VERSION, catalog.update_secret_bytes(party)),
+            (get_current_version(public_share), catalog.update_secret_bytes(party)),
             public_share,
             secret_share,
         )
@@ -44,7 +44,8 @@ impl UpdateKey {
 
     /// Fails if [`decode`](Self::decode) would reject `public_share`.
     pub fn check_public_share(catalog: &Catalog, public_share: &[u8]) -> Result<(), Error> {
-        decode_header(FORMAT_VERSION, public_share, catalog.update_public_bytes()).map(drop)
+        let version = get_current_version(public_share);
+        decode_header(version, public_share, Self::get_format(catalog, version).0).map(drop)
     }
 
     /// Decodes a key that can be summed and not checked: one whose secret share is only its root, or one of format version 2.
@@ -56,7 +57,7 @@ impl UpdateKey {
     ) -> Result<Self, Error> {
         let format = match public_share.first() {
             Some(&PREVIOUS_VERSION) => (PREVIOUS_VERSION, Self::count_version_2_secret_bytes(party)),
-            _ => (FORMAT_VERSION, size_of::<Seed>()),
+            _ => (get_current_version(public_share), size_of::<Seed>()),
         };
         Self::decode_version(catalog, party, format, public_share, secret_share)
     }
@@ -68,24 +69,22 @@ impl UpdateKey {
         public_share: &[u8],
         secret_share: &[u8],
     ) -> Result<Self, Error> {
-        let (public_bytes, sent_count) = match version {
-            PREVIOUS_VERSION => (Self::count_version_2_public_bytes(catalog), SLOT_COUNT),
-            _ => (catalog.update_public_bytes(), SENT_WORD_COUNT),
-        };
+        let (public_bytes, packing) = Self::get_format(catalog, version);
         let (nonce, body) = decode_header(version, public_share, public_bytes)?;
         let (root, correlations) = decode_root(secret_share, secret_bytes)?;
         let (shape, payload_list) = (catalog.update_shape(), locate_payloads(catalog, PAYLOADS_OFFSET));
-        let (leaf_nonce, payloads) = body[shape.count_packed_bytes(sent_count)..].split_at(size_of::<Nonce>());
+        let (leaf_nonce, payloads) = body[shape.count_packed_bytes(packing)..].split_at(size_of::<Nonce>());
         let tree_offset = PAYLOADS_OFFSET + payload_list.count_bytes();
         let tree_range = tree_offset..tree_offset + shape.encoded_bytes();
         let mut bytes = Vec::with_capacity(tree_range.end + leaf_nonce.len() + correlations.len());
         [root, nonce].iter().for_each(|part| bytes.extend_from_slice(*part));
-        match version {
-            PREVIOUS_VERSION => bytes.extend_from_slice(payloads),
-            _ => payload_list.unpack_words(payloads, &mut bytes),
+        match packing {
+            Packing::Whole => bytes.extend_from_slice(payloads),
+            Packing::Coded => payload_list.unpack_words(payloads, &mut bytes),
+            Packing::Compact => expand_basis(catalog.get_payload_hash().count_slots(), payloads, &mut bytes),
         }
-        let levels = shape.unpack_tree(body, sent_count, &mut bytes);
-        if version != PREVIOUS_VERSION {
+        let levels = shape.unpack_tree(body, packing, &mut bytes);
+        if packing == Packing::Coded {
             fill_parity_words(&mut bytes, &[payload_list])?;
             fill_parity_words(&mut bytes, &levels)?;
         }
@@ -93,9 +92,18 @@ impl UpdateKey {
         Ok(Self { party, version, checksum: sum_words(&bytes), bytes, tree_range })
     }
 
+    /// Returns the size and the packing of a public share that starts with `version`.
+    fn get_format(catalog: &Catalog, version: u8) -> (usize, Packing) {
+        match version {
+            PREVIOUS_VERSION => (Self::count_version_2_public_bytes(catalog), Packing::Whole),
+            COMPACT_FORMAT_VERSION => (catalog.count_compact_public_bytes(), Packing::Compact),
+            _ => (catalog.update_public_bytes(), Packing::Coded),
+        }
+    }
+
     /// Returns the size of the public share in format version 2.
     pub fn count_version_2_public_bytes(catalog: &Catalog) -> usize {
-        let tree_bytes = catalog.update_shape().count_packed_bytes(SLOT_COUNT);
+        let tree_bytes = catalog.update_shape().count_packed_bytes(Packing::Whole);
         HEADER_BYTES + tree_bytes + size_of::<Nonce>() + locate_payloads(catalog, 0).count_bytes()
     }
 
@@ -166,6 +174,11 @@ impl UpdateKey {
     pub(crate) fn get_leaf_nonce(&self) -> &Nonce {
         self.bytes[self.tree_range.end..].first_chunk().expect("the leaves' nonce follows the tree")
     }
+}
+
+/// Returns the version byte that `public_share` must have to be checked.
+fn get_current_version(public_share: &[u8]) -> u8 {
+    if public_share.first() == Some(&COMPACT_FORMAT_VERSION) { COMPACT_FORMAT_VERSION } else { FORMAT_VERSION }
 }
 
 impl fmt::Debug for UpdateKey {

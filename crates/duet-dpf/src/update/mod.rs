@@ -1,6 +1,7 @@
 //! Update keys: one leaf for each row, expanded to additive shares of its lanes and of their checksum.
 
 mod accumulator;
+mod basis;
 mod batch;
 mod evaluator;
 mod forests;
@@ -13,9 +14,10 @@ mod payload_slots;
 mod verify;
 
 pub use accumulator::Accumulator;
+pub(crate) use basis::{BASIS_BYTES, BasisSolver};
 pub use evaluator::Evaluator;
 pub(crate) use forests::{GRAPH_COUNT, assign_payloads, list_free_trees};
-pub use generate::{corrupt_update, generate_update, generate_update_from_totals};
+pub use generate::{corrupt_update, generate_compact_update, generate_update, generate_update_from_totals};
 pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;

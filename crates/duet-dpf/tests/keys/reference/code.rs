@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::derive_bytes;
+use super::{derive_bytes, xor_bytes};
 
 static MATRIX: LazyLock<Vec<u8>> = LazyLock::new(|| derive_bytes("v3 parity matrix", &[], 48 * 340));
 
@@ -18,6 +18,20 @@ pub fn read_words(bytes: &[u8], count: usize, word_bytes: usize, coded_bytes: us
         words.extend([&parity, uncoded].concat());
     }
     (words, rest)
+}
+
+/// Returns the 353 payloads of a compact key from the 44 at the start of `bytes`, and the bytes after those.
+pub fn expand_basis(bytes: &[u8]) -> (Vec<u8>, &[u8]) {
+    let (basis, rest) = bytes.split_at(44 * 280);
+    let mut payloads = basis.to_vec();
+    for mask in derive_bytes("v3 payload masks", &[], 8 * 353).chunks(8).skip(44) {
+        let mut payload = [0; 280];
+        for index in (0..44).filter(|index| mask[index / 8] >> (index % 8) & 1 == 1) {
+            xor_bytes(&mut payload, &basis[280 * index..][..280]);
+        }
+        payloads.extend(payload);
+    }
+    (payloads, rest)
 }
 
 /// Returns the 304 slots that are sent for 352.

@@ -152,6 +152,14 @@ fn read_level(version: u8, arity: usize, bytes: &[u8]) -> (Vec<Vec<u8>>, &[u8]) 
         let (words, rest) = bytes.split_at(352 * (correction_bytes + 1));
         return (words.chunks(correction_bytes + 1).map(Vec::from).collect(), rest);
     }
+    if version == 131 {
+        let (corrections, rest) = bytes.split_at(4 * correction_bytes);
+        let read_word = |table: usize| {
+            [&corrections[table * correction_bytes..][..correction_bytes], &[rest[table / 2] >> (4 * (table % 2)) & 15]]
+                .concat()
+        };
+        return ((0..352).map(|slot| read_word(slot / 88)).collect(), &rest[2..]);
+    }
     let (corrections, rest) = match version {
         2 => (bytes[..352 * correction_bytes].to_vec(), &bytes[352 * correction_bytes..]),
         _ => code::read_words(bytes, 352, correction_bytes, correction_bytes),

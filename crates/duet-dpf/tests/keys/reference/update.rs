@@ -2,7 +2,7 @@
 
 use duet_dpf::{Party, Row, RowTotal};
 
-use super::code::read_words;
+use super::code::{expand_basis, read_words};
 use super::{Leaves, Reference, derive_bytes, derive_cipher, encrypt, expand_state, multiply, select_slots, xor_bytes};
 
 /// Of format version 3, up to 57,243,648 rows.
@@ -89,8 +89,12 @@ impl Reference {
     pub fn evaluate_update(&self, party: Party, public_share: &[u8], secret_share: &[u8]) -> Vec<RowTotal> {
         let leaves = self.expand_update_tree(party, public_share, secret_share);
         let (leaf_nonce, payloads) = leaves.words.split_at(16);
-        assert_eq!(payloads.len(), if public_share[0] == 2 { 353 * 280 } else { SENT_PAYLOAD_BYTES });
-        let payloads = if public_share[0] == 2 { payloads.to_vec() } else { read_words(payloads, 353, 280, 256).0 };
+        let (payloads, rest) = match public_share[0] {
+            2 => (payloads[..353 * 280].to_vec(), &payloads[353 * 280..]),
+            131 => expand_basis(payloads),
+            _ => read_words(payloads, 353, 280, 256),
+        };
+        assert!(rest.is_empty());
         let payloads = [&[0; 280], &payloads[..], &[0; 280]].concat();
         let cipher = derive_cipher("v1 leaf key", leaf_nonce);
         let evaluate_row = |row: usize| {
@@ -106,12 +110,12 @@ impl Reference {
             }
             let read_lane = |lane: usize| match lane {
                 0..64 => [0, 64, 128, 192].map(|offset| bytes[offset + lane]),
-                66 if public_share[0] == 3 => [268, 269, 270, 271].map(|offset| bytes[offset]),
-                67 if public_share[0] == 3 => [276, 277, 278, 279].map(|offset| bytes[offset]),
+                66 if public_share[0] >= 3 => [268, 269, 270, 271].map(|offset| bytes[offset]),
+                67 if public_share[0] >= 3 => [276, 277, 278, 279].map(|offset| bytes[offset]),
                 _ => [264, 265, 272, 273].map(|offset| bytes[offset + 2 * (lane - 64)]),
             };
             let mut lanes: Row = std::array::from_fn(|lane| i32::from_le_bytes(read_lane(lane)));
-            for lane in (0..32).filter(|_| public_share[0] == 3) {
+            for lane in (0..32).filter(|_| public_share[0] >= 3) {
                 lanes[lane] = lanes[lane].wrapping_sub(lanes[lane + 32].wrapping_mul(12));
             }
             RowTotal { lanes, checksum: bytemuck::pod_read_unaligned(&bytes[256..264]) }
@@ -181,7 +185,7 @@ impl Reference {
     }
 
     fn expand_update_tree<'a>(&self, party: Party, public_share: &'a [u8], secret_share: &[u8]) -> Leaves<'a> {
-        assert!(matches!(public_share[0], 2 | 3), "format version");
+        assert!(matches!(public_share[0], 2 | 3 | 131), "format version");
         let list_slots = |leaves_per_node, node| self.list_update_slots(leaves_per_node, node);
         Self::expand_tree(party, public_share, secret_share, self.row_count.next_multiple_of(2), &[4, 4, 2], list_slots)
     }
