@@ -39,6 +39,11 @@ pub struct PolicySettings {
     pub worker_timeout_ms: u64,
     /// From this many workers on, some only serve fetches and the others only evaluate uploads.
     pub min_workers_for_roles: usize,
+    /// The rows are divided into this many ranges even if the workers' memory would allow fewer.
+    ///
+    /// More ranges lower each worker's traffic in a round. It is 1 because every key goes to a worker of each range, which
+    /// costs more than that in a small catalog. Raise it ahead of a growth. See `journal/range-assignment.md`.
+    pub min_range_count: u16,
 }
 
 impl Default for PolicySettings {
@@ -56,6 +61,7 @@ impl Default for PolicySettings {
             retained_list_days: None,
             worker_timeout_ms: policy.worker_timeout.as_millis() as u64,
             min_workers_for_roles: policy.min_workers_for_roles,
+            min_range_count: policy.min_range_count,
         }
     }
 }
@@ -74,6 +80,7 @@ impl PolicySettings {
                 .then(|| RetentionPolicy::default().apply_options(legacy_options)),
             worker_timeout: Duration::from_millis(self.worker_timeout_ms),
             min_workers_for_roles: self.min_workers_for_roles,
+            min_range_count: self.min_range_count,
         }
     }
 
@@ -103,6 +110,7 @@ impl PolicySettings {
             ("copy_count", self.copy_count as u64, 1),
             ("worker_timeout_ms", self.worker_timeout_ms, MIN_WORKER_TIMEOUT_MS),
             ("min_workers_for_roles", self.min_workers_for_roles as u64, 2),
+            ("min_range_count", self.min_range_count.into(), 1),
         ] {
             ensure!(value >= minimum, "policy.{key}={value} must be at least {minimum}");
         }

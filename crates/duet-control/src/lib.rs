@@ -18,6 +18,7 @@ mod health;
 mod key_schedule;
 mod leadership;
 mod ledger_record;
+pub mod memory;
 mod messages;
 mod outcomes;
 mod pacing;

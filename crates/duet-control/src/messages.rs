@@ -84,8 +84,8 @@ pub struct WorkerLoad {
     pub connection_count: u32,
     /// Whether no route from the worker to any of its neighbors in the other operator works.
     pub is_cut_off: bool,
-    /// Whether the worker has less memory than [`Rule::AppSupplied`] requires.
-    pub lacks_memory_for_wide_rows: bool,
+    /// The memory that the worker can use, or `None` if it has no limit.
+    pub memory_bytes: Option<u64>,
     /// Leader: when uploads were last acked, and since when they fail.
     #[serde(skip)]
     pub upload_report: crate::OutcomeReport,
@@ -187,6 +187,8 @@ pub enum WorkerCommand {
     SetCordonPeriod(CordonPeriod),
     /// Deletes a blob that will never be needed.
     Delete(BlobId),
+    /// Ends the process, which has less memory than this.
+    RequireMemory(crate::memory::MemoryRequirement),
 }
 
 /// What workers know of the ledger and of the other operator.

@@ -22,6 +22,8 @@ pub struct Policy {
     pub worker_timeout: Duration,
     /// From this many workers on, some only serve fetches and the others only evaluate uploads.
     pub min_workers_for_roles: usize,
+    /// The rows are divided into this many ranges even if the workers' memory would allow fewer.
+    pub min_range_count: u16,
 }
 
 impl Policy {
@@ -35,6 +37,7 @@ impl Policy {
             legacy_retention: None,
             worker_timeout: Duration::from_secs(4),
             min_workers_for_roles: 32,
+            min_range_count: 1,
         }
     }
 }

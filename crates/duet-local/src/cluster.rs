@@ -236,6 +236,7 @@ impl LocalCluster {
             command.args(node.get_url().map(|url| format!("--url={url}")));
             command.arg(format!("--threads={}", self.options.get_worker_thread_count()));
             command.args(self.options.max_disk_bytes.map(|bytes| format!("--max-disk-bytes={bytes}")));
+            command.args(self.options.worker_memory_bytes.map(|bytes| format!("--memory-bytes={bytes}")));
         }
         command.envs(self.environments.lock().get(&node.id).cloned().unwrap_or_default());
         let log = File::options().create(true).append(true).open(&node.log_file)?;

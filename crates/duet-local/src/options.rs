@@ -26,6 +26,8 @@ pub struct LocalOptions {
     pub round_deadline: Duration,
     /// From this many workers on, some only serve fetches and the others only evaluate uploads.
     pub min_workers_for_roles: usize,
+    /// See [`PolicySettings::min_range_count`].
+    pub min_range_count: u16,
     /// With a single worker, each operator stores one copy of a file instead of two.
     pub workers_per_operator: usize,
     /// The size of each Raft group.
@@ -34,6 +36,8 @@ pub struct LocalOptions {
     pub worker_thread_count: usize,
     /// The disk quota of each worker.
     pub max_disk_bytes: Option<u64>,
+    /// Each worker acts as on a machine with this much memory.
+    pub worker_memory_bytes: Option<u64>,
     /// Gives each node advertised addresses that differ from its listen addresses, and its own source address. The
     /// caller runs the TCP proxies in between, which lets it partition and delay nodes without privileges.
     pub is_proxied: bool,
@@ -52,10 +56,12 @@ impl LocalOptions {
             parameters,
             round_deadline: policy.round_deadline,
             min_workers_for_roles: policy.min_workers_for_roles,
+            min_range_count: policy.min_range_count,
             workers_per_operator: 3,
             coordinators_per_operator: 3,
             worker_thread_count: 0,
             max_disk_bytes: None,
+            worker_memory_bytes: None,
             is_proxied: false,
             shares_token_issuer: false,
         }
@@ -74,7 +80,7 @@ impl LocalOptions {
         let policy = config.policy.build_policy();
         (self.round_size, self.round_deadline) =
             (config.policy.round_size.unwrap_or(self.parameters.max_round_size), policy.round_deadline);
-        self.min_workers_for_roles = policy.min_workers_for_roles;
+        (self.min_workers_for_roles, self.min_range_count) = (policy.min_workers_for_roles, policy.min_range_count);
         self.workers_per_operator = config.endpoints.len();
         self.coordinators_per_operator = config.coordinators.len();
         Ok(true)
@@ -117,6 +123,7 @@ impl LocalOptions {
             round_interval_ms: defaults.round_interval_ms,
             copy_count: defaults.copy_count.min(self.workers_per_operator),
             min_workers_for_roles: self.min_workers_for_roles,
+            min_range_count: self.min_range_count,
             ..defaults
         }
     }

@@ -64,3 +64,10 @@ pub struct Resources {
     /// The limit on open files.
     pub descriptor_count: u64,
 }
+
+impl Resources {
+    /// Returns the memory that remains for data.
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(self.overhead_bytes)
+    }
+}

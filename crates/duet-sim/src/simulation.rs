@@ -101,6 +101,8 @@ fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, direc
         coordinators_per_operator: scenario.cluster.coordinators_per_operator,
         worker_thread_count: scenario.cluster.worker_thread_count.unwrap_or(defaults.worker_thread_count),
         min_workers_for_roles: scenario.cluster.min_workers_for_roles,
+        min_range_count: scenario.cluster.min_range_count,
+        worker_memory_bytes: scenario.cluster.worker_memory_bytes,
         max_disk_bytes: scenario.cluster.max_disk_bytes,
         is_proxied: scenario.needs_proxies(),
         ..defaults

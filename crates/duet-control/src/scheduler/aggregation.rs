@@ -273,7 +273,7 @@ impl Aggregation {
         membership: &mut Membership,
     ) {
         let geometry = chain.get_geometry();
-        let is_sliced = membership.list_active().any(|worker| worker.load.lacks_memory_for_wide_rows);
+        let is_sliced = membership.lacks_memory_for_wide_rows(&chain.get_published_parameters());
         let create_budget = |&range: &RangeId| RangeBudget {
             range,
             shards: range.get_shards(geometry),

@@ -7,7 +7,7 @@ use duet_ledger::Chain;
 use duet_protocol::Version;
 use duet_protocol::http::ErrorCode;
 
-use super::{Conditions, Scheduler};
+use super::{Conditions, Scheduler, get_memory_parameters};
 use crate::{ModelLocations, RoundStatus, WorkerCommand, WorkerShortage};
 
 impl Scheduler {
@@ -30,7 +30,8 @@ impl Scheduler {
             self.peer_directory = Some(directory.clone());
             self.membership.broadcast_command(WorkerCommand::SetPeerDirectory(directory.clone()));
         }
-        let refusal = match conditions.unavailability {
+        let memory_shortage = self.assigner.describe_shortage(&self.membership.workers, &get_memory_parameters(chain));
+        let refusal = match conditions.unavailability.or(memory_shortage.as_deref()) {
             Some(reason) => Some((ErrorCode::Unavailable, reason)),
             None if self.is_catching_up() => {
                 Some((ErrorCode::Unavailable, "this operator is restoring its lost files"))

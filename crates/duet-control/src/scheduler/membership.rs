@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::BlobId;
-use duet_protocol::{Round, Version};
+use duet_model::Rule;
+use duet_protocol::{Parameters, Round, Version};
 
 use super::leases::Leases;
+use crate::memory::compute_required_bytes;
 use crate::{
     Fault, Member, RangeId, Registration, Session, Task, WorkerCommand, WorkerDirectory, WorkerId, WorkerInfo,
     WorkerLoad, WorkerRole, WorkerState,
@@ -178,12 +180,23 @@ impl Membership {
         Duration::from_millis((2 * self.workers.len()).next_multiple_of(8).clamp(8, 400) as u64)
     }
 
-    /// Returns the newest version that 9 in 10 serving workers have in memory.
+    /// Returns the newest version that 9 in 10 serving workers of every range have in memory.
     pub(super) fn get_loaded_version(&self) -> Option<Version> {
-        let workers = self.list_active().filter(|worker| worker.role.serves_fetches());
-        let mut versions: Vec<_> = workers.filter_map(|worker| worker.load.loaded_version).collect();
-        versions.sort_unstable();
-        versions.get(versions.len() / 10).copied()
+        let get_range_version = |range| {
+            let workers = self.list_active().filter(|worker| worker.range == range && worker.role.serves_fetches());
+            let mut versions: Vec<_> = workers.filter_map(|worker| worker.load.loaded_version).collect();
+            versions.sort_unstable();
+            versions.get(versions.len() / 10).copied()
+        };
+        // A new primary has no directory until the registration is complete.
+        let range_count = self.list_active().map(|worker| worker.range.count).max()?;
+        RangeId::list_all(range_count).map(get_range_version).min()?
+    }
+
+    /// Returns whether an active worker has less memory than its range would need with every row at 32 bits.
+    pub(super) fn lacks_memory_for_wide_rows(&self, parameters: &Parameters) -> bool {
+        let required_bytes = compute_required_bytes(parameters, Rule::AppSupplied, self.directory.get_range_count());
+        self.list_active().any(|worker| worker.load.memory_bytes.is_some_and(|bytes| bytes < required_bytes))
     }
 
     /// Returns the median rate of evaluation in uploads per second, once any is measured.

@@ -19,6 +19,7 @@ mod partition;
 mod passes;
 mod placement;
 mod progress;
+mod ranges;
 mod releases;
 mod repair;
 mod reserve;
@@ -39,7 +40,7 @@ use leases::Work;
 use losses::Reconstructions;
 use membership::{Membership, Worker};
 pub use progress::{Progress, WorkerStatus};
-use roles::RoleBalancer;
+use ranges::{RangeAssigner, get_memory_parameters};
 pub use states::Notice;
 use storage::Storage;
 pub use timeline::Timeline;
@@ -126,7 +127,7 @@ pub struct Scheduler {
     health: FailureDetector,
     links: LinkTable,
     late_workers: LateWorkers,
-    roles: RoleBalancer,
+    assigner: RangeAssigner,
     /// The result of the next step: each notice with its worker's address.
     notices: Vec<(String, Notice)>,
     storage: Storage,
@@ -157,7 +158,7 @@ impl Scheduler {
             membership: Membership::default(),
             health: FailureDetector::default(),
             late_workers: LateWorkers::default(),
-            roles: RoleBalancer::default(),
+            assigner: RangeAssigner::default(),
             notices: Vec::new(),
             storage: Storage::default(),
             reconstructions: Reconstructions::default(),
@@ -194,7 +195,8 @@ impl Scheduler {
             self.health.inherit_cordon(now, id, registration.cordon, registration.cordon_period);
             worker.state = self.health.get_fault(id).map_or(WorkerState::Active, WorkerState::Cordoned);
         }
-        let is_active = worker.state == WorkerState::Active;
+        // The accumulators of a worker that has missed a change of its range have other rows.
+        let is_active = worker.state == WorkerState::Active && worker.range == registration.range;
         self.membership.workers.insert(id, worker);
         self.health.record_load(now, id, &registration.load);
         if !registration.load.has_space {
@@ -291,8 +293,10 @@ impl Scheduler {
         self.remove_silent_workers(now);
         self.mark_draining_workers(conditions);
         let is_registration_complete = chain.get_latest_version().is_none() || now >= self.get_registration_deadline();
-        if is_registration_complete && self.membership.is_refresh_due(now) {
-            self.update_states(now, chain);
+        // No worker may load a larger catalog, or wider rows, into the range that it had before.
+        let parameters = get_memory_parameters(chain);
+        if is_registration_complete && (self.membership.is_refresh_due(now) || self.assigner.is_outdated(&parameters)) {
+            self.update_states(now, &parameters, conditions.is_synchronized);
         }
         if is_registration_complete {
             self.storage.detect_total_loss(now, chain);

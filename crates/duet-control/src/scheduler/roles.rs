@@ -1,4 +1,4 @@
-//! Divides the workers of a large operator into serving and evaluating ones, so that both kinds are equally busy.
+//! Divides the workers of each range of a large operator into serving and evaluating ones, so that both kinds are equally busy.
 //!
 //! In each round a serving table enters every worker that serves fetches, and an accumulator leaves every worker that
 //! evaluates uploads. That cost does not fall as workers are added, and roles halve it. See `journal/roles.md`.
@@ -16,7 +16,7 @@ const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
 /// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
 const MIN_ROLE_SHARE: f64 = 0.2;
 /// Below this utilization the fixed costs dominate, and say nothing about the balance under load.
-const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
+pub(super) const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
 /// A smaller difference between two utilizations is noise.
 const UTILIZATION_TOLERANCE: f64 = 0.04;
 /// A worker whose refused phones wait this long counts as fully loaded even if it is idle.
@@ -24,10 +24,18 @@ const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
 const WORKERS_PER_TOLERATED_CHANGE: usize = 16;
 
+/// The workers of one range.
+type RangeWorkers<'a> = BTreeMap<WorkerId, &'a mut Worker>;
+
 #[derive(Default)]
 pub(super) struct RoleBalancer {
     /// The share of the active workers that should serve, or `None` while the operator has no roles.
     serving_share: Option<f64>,
+}
+
+/// Averages the workers' utilizations between two adjustments.
+#[derive(Default)]
+pub(super) struct UtilizationSampler {
     adjustment_time: Duration,
     /// The sum and the number of each worker's utilizations since the last adjustment.
     samples: BTreeMap<WorkerId, (f64, u32)>,
@@ -45,8 +53,8 @@ impl RoleBalancer {
     /// Sets the role of each of `workers`. Roles begin at `min_worker_count` active workers, and end below 3/4 of that.
     pub(super) fn assign_roles(
         &mut self,
-        now: Duration,
-        workers: &mut BTreeMap<WorkerId, Worker>,
+        workers: &mut RangeWorkers,
+        utilizations: &BTreeMap<WorkerId, f64>,
         min_worker_count: usize,
         initial_share: f64,
     ) {
@@ -56,15 +64,14 @@ impl RoleBalancer {
         let min_count = if combined_count == active_count { min_worker_count } else { min_worker_count / 4 * 3 };
         if active_count < min_count.max(2) {
             workers.values_mut().for_each(|worker| worker.role = WorkerRole::Combined);
-            *self = Self { adjustment_time: now, ..Self::default() };
+            self.serving_share = None;
             return;
         }
         // A new primary keeps the balance that the previous one has found.
         let actual_share = (serving_count.min(evaluating_count) > 0)
             .then(|| serving_count as f64 / (serving_count + evaluating_count) as f64);
-        let utilizations = self.sample_utilizations(now, workers);
-        adjust_weights(workers, &utilizations);
-        let adjusted_share = actual_share.and_then(|share| adjust_share(share, workers, &utilizations));
+        adjust_weights(workers, utilizations);
+        let adjusted_share = actual_share.and_then(|share| adjust_share(share, workers, utilizations));
         let share = adjusted_share.or(self.serving_share).or(actual_share).unwrap_or(initial_share);
         let share = *self.serving_share.insert(share.clamp(MIN_ROLE_SHARE, 1.0 - MIN_ROLE_SHARE));
         let serving_target = ((share * active_count as f64).round() as usize).clamp(1, active_count - 1);
@@ -77,9 +84,19 @@ impl RoleBalancer {
             fill_role(workers, role, other_role, target - tolerance);
         }
     }
+}
+
+impl UtilizationSampler {
+    pub(super) fn new(now: Duration) -> Self {
+        Self { adjustment_time: now, samples: BTreeMap::new() }
+    }
 
     /// Records the active workers' last reports. Returns their means if an adjustment is due, and otherwise nothing.
-    fn sample_utilizations(&mut self, now: Duration, workers: &BTreeMap<WorkerId, Worker>) -> BTreeMap<WorkerId, f64> {
+    pub(super) fn sample_utilizations(
+        &mut self,
+        now: Duration,
+        workers: &BTreeMap<WorkerId, Worker>,
+    ) -> BTreeMap<WorkerId, f64> {
         for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active()) {
             let (sum, count) = self.samples.entry(id).or_default();
             (*sum, *count) = (*sum + f64::from(worker.load.utilization_percent) / 100.0, *count + 1);
@@ -94,26 +111,23 @@ impl RoleBalancer {
     }
 }
 
-fn count_workers(workers: &BTreeMap<WorkerId, Worker>, role: WorkerRole) -> usize {
+fn count_workers(workers: &RangeWorkers, role: WorkerRole) -> usize {
     workers.values().filter(|worker| worker.is_active() && worker.role == role).count()
 }
 
 fn average_utilization(
-    workers: &BTreeMap<WorkerId, Worker>,
+    workers: &RangeWorkers,
     utilizations: &BTreeMap<WorkerId, f64>,
     role: WorkerRole,
 ) -> Option<f64> {
-    let values = Vec::from_iter(utilizations.iter().filter(|(id, _)| workers[id].role == role).map(|(_, value)| value));
+    let members = workers.iter().filter(|(_, worker)| worker.role == role);
+    let values = Vec::from_iter(members.filter_map(|(id, _)| utilizations.get(id)));
     (!values.is_empty()).then(|| values.iter().copied().sum::<f64>() / values.len() as f64)
 }
 
 /// Returns a serving share halfway to that at which both roles would be equally busy, if they clearly are not at `share`.
 /// A whole step would follow each publication's burst, and a worker that changes its role pays for both in that round.
-fn adjust_share(
-    share: f64,
-    workers: &BTreeMap<WorkerId, Worker>,
-    utilizations: &BTreeMap<WorkerId, f64>,
-) -> Option<f64> {
+fn adjust_share(share: f64, workers: &RangeWorkers, utilizations: &BTreeMap<WorkerId, f64>) -> Option<f64> {
     let serving = average_utilization(workers, utilizations, WorkerRole::Serving)?;
     let evaluating = average_utilization(workers, utilizations, WorkerRole::Evaluating)?;
     (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION && (serving - evaluating).abs() > UTILIZATION_TOLERANCE)
@@ -123,11 +137,12 @@ fn adjust_share(
 /// Sends more phones to the serving workers that are less loaded than their mean, and fewer to the others.
 ///
 /// A worker whose neighbors are slow refuses phones while its own processor is idle, so refusals count as load too.
-fn adjust_weights(workers: &mut BTreeMap<WorkerId, Worker>, utilizations: &BTreeMap<WorkerId, f64>) {
+fn adjust_weights(workers: &mut RangeWorkers, utilizations: &BTreeMap<WorkerId, f64>) {
     let add_refusals = |(id, utilization): (&WorkerId, &f64)| {
-        (*id, utilization + (f64::from(workers[id].load.refusal_delay_ms) / FULL_LOAD_REFUSAL_DELAY_MS).min(1.0))
+        let refusal_load = f64::from(workers.get(id)?.load.refusal_delay_ms) / FULL_LOAD_REFUSAL_DELAY_MS;
+        Some((*id, utilization + refusal_load.min(1.0)))
     };
-    let loads = utilizations.iter().map(add_refusals).collect();
+    let loads = utilizations.iter().filter_map(add_refusals).collect();
     let Some(mean) = average_utilization(workers, &loads, WorkerRole::Serving) else { return };
     for (id, worker) in workers.iter_mut().filter(|(_, worker)| worker.role == WorkerRole::Serving) {
         let deficit = loads.get(id).map_or(0.0, |load| mean - load);
@@ -139,7 +154,7 @@ fn adjust_weights(workers: &mut BTreeMap<WorkerId, Worker>, utilizations: &BTree
 }
 
 /// Gives `role` to workers that have `source_role` until `target` have it, each in the zone that has the fewest.
-fn fill_role(workers: &mut BTreeMap<WorkerId, Worker>, role: WorkerRole, source_role: WorkerRole, target: usize) {
+fn fill_role(workers: &mut RangeWorkers, role: WorkerRole, source_role: WorkerRole, target: usize) {
     for _ in count_workers(workers, role)..target {
         let mut zone_counts = BTreeMap::<String, usize>::new();
         for worker in workers.values().filter(|worker| worker.is_active() && worker.role == role) {

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_ledger::Chain;
+use duet_protocol::Parameters;
 
 use super::leases::Work;
 use super::membership::Worker;
-use super::roles::estimate_serving_share;
 use super::{Conditions, Scheduler};
 use crate::{Candidate, Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
 
@@ -92,8 +91,8 @@ impl Scheduler {
         }
     }
 
-    /// Gives each worker the state and the role that it should have, and tells all workers if the directory has changed.
-    pub(super) fn update_states(&mut self, now: Duration, chain: &Chain) {
+    /// Gives each worker the state, the range and the role that it should have, and tells all workers if the directory has changed.
+    pub(super) fn update_states(&mut self, now: Duration, parameters: &Parameters, is_synchronized: bool) {
         let workers = &self.membership.workers;
         let ids: BTreeSet<WorkerId> = workers.keys().copied().collect();
         // A faulty worker that stays active runs no probe. Its work tests it instead, and renews the evidence if it fails.
@@ -108,7 +107,7 @@ impl Scheduler {
         self.health.record_link_faults(now, &link_faults);
         self.health.update(now, &ids);
         let candidates = workers.iter().filter(|(_, worker)| !worker.is_draining).map(|(id, _)| *id).collect();
-        self.health.shorten_cordons(now, &candidates, self.policy.copy_count);
+        self.health.shorten_cordons(now, &candidates, self.count_required_workers());
         let enforced = self.select_enforced_cordons(now, &candidates);
         for id in ids {
             let (state, deferred_fault) = match (self.health.get_fault(id), candidates.contains(&id)) {
@@ -119,17 +118,27 @@ impl Scheduler {
             };
             self.set_state(now, id, state, deferred_fault);
         }
-        let initial_share = estimate_serving_share(self.party, chain.get_deployment().get_parameters().catalog_rows);
-        self.roles.assign_roles(now, &mut self.membership.workers, self.policy.min_workers_for_roles, initial_share);
+        for id in
+            self.assigner.assign_workers(now, &mut self.membership.workers, (self.party, &self.policy), parameters)
+        {
+            self.discard_work(now, id);
+            self.membership.workers.get_mut(&id).expect("the worker is registered").load.loaded_version = None;
+        }
+        let requirement = self.assigner.get_requirement(parameters);
+        for worker in self.membership.workers.values_mut() {
+            if is_synchronized && worker.load.memory_bytes.is_some_and(|bytes| bytes < requirement.byte_count) {
+                worker.send_now(WorkerCommand::RequireMemory(requirement));
+            }
+        }
         if let Some(directory) = self.membership.refresh_directory(now) {
             self.membership.broadcast_command(WorkerCommand::SetDirectory(directory));
         }
     }
 
-    /// Returns the cordons of `candidates` that leave `copy_count` workers active. It also omits those of recovered workers,
+    /// Returns the cordons of `candidates` that leave the required workers active. It also omits those of recovered workers,
     /// the least harmful first, if that gives `copy_count` active workers with disk space.
     fn select_enforced_cordons(&self, now: Duration, candidates: &BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {
-        let mut enforced = self.health.select_cordons(candidates, self.policy.copy_count);
+        let mut enforced = self.health.select_cordons(candidates, self.count_required_workers());
         let has_space = |id: &&WorkerId| self.membership.workers[*id].load.has_space;
         let missing_count =
             self.policy.copy_count.saturating_sub(candidates.difference(&enforced).filter(has_space).count());
@@ -147,9 +156,7 @@ impl Scheduler {
         let previous_fault = std::mem::replace(&mut worker.deferred_fault, deferred_fault);
         let previous_state = std::mem::replace(&mut worker.state, state);
         if previous_state == WorkerState::Active && state != WorkerState::Active {
-            worker.tasks.clear();
-            worker.send_now(WorkerCommand::DiscardWork);
-            self.aggregation.remove_worker(now, id, &mut self.membership);
+            self.discard_work(now, id);
         }
         if state != previous_state {
             if let Some(period) = self.health.get_cordon_period(now, id) {
@@ -161,6 +168,19 @@ impl Scheduler {
         if let Some(fault) = deferred_fault.filter(|_| deferred_fault != previous_fault) {
             self.add_notice(id, Notice::CordonDeferred(fault));
         }
+    }
+
+    /// Gives the work of the worker `id` to others, because it is no longer active or has another range.
+    fn discard_work(&mut self, now: Duration, id: WorkerId) {
+        let worker = self.membership.workers.get_mut(&id).expect("the worker is registered");
+        worker.tasks.clear();
+        worker.send_now(WorkerCommand::DiscardWork);
+        self.aggregation.remove_worker(now, id, &mut self.membership);
+    }
+
+    /// Returns the active workers that the copies of a blob, and the ranges, need.
+    fn count_required_workers(&self) -> usize {
+        self.policy.copy_count.max(self.assigner.count_required_workers())
     }
 
     pub(super) fn add_notice(&mut self, id: WorkerId, notice: Notice) {

@@ -1,6 +1,7 @@
 //! Tests of the control logic through its public interface.
 
 mod archive;
+mod assignment;
 mod builds;
 mod cosigning;
 mod decoding;

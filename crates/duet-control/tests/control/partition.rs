@@ -6,9 +6,11 @@ use std::sync::Arc;
 use duet_control::aggregation::{
     AccumulatorReport, AggregationCommand, AggregationEvent, PartId, PassKind, RowWidths, StoredBatch, TotalQuery,
 };
+use duet_control::memory::compute_required_bytes;
 use duet_control::{Registration, Scheduler, WorkerCommand, WorkerRole};
 use duet_dpf::Width;
 use duet_ledger::Policy;
+use duet_model::Rule;
 use duet_protocol::{Party, Round};
 
 use crate::fixture::create_digest;
@@ -30,7 +32,8 @@ fn start_builds(has_roles: bool, lacks_memory_for_wide_rows: bool) -> Harness {
             accumulators: Vec::from_iter((number == 0).then_some(accumulator)),
             ..create_registration(number)
         };
-        registration.load.lacks_memory_for_wide_rows = lacks_memory_for_wide_rows;
+        let required_bytes = compute_required_bytes(&harness.pair.get_chain().get_parameters(), Rule::BuiltIn, 1);
+        registration.load.memory_bytes = lacks_memory_for_wide_rows.then_some(required_bytes);
         harness.add_worker(number, registration);
     }
     harness.run_for(SETTLING_MS);

@@ -126,6 +126,7 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         | WorkerCommand::Run(_)
         | WorkerCommand::DiscardWork
         | WorkerCommand::SetCordonPeriod(_)
+        | WorkerCommand::RequireMemory(_)
         | WorkerCommand::Delete(_) => {
             return None;
         }

@@ -13,9 +13,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use duet_control::{TIMING, WithdrawalError};
+use duet_control::{TIMING, WithdrawalError, memory};
 use duet_ledger::{Approval, Command, CosignedChange};
-use duet_model::Rule;
 use duet_transport::{Router, Side};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -121,18 +120,13 @@ impl PrimaryState {
         }
     }
 
-    /// Fails if `change` would make a registered worker exit for lack of memory.
+    /// Fails if `change` would make a registered worker exit for lack of memory, or leave some rows without a worker.
     fn check_worker_memory(&self, change: &CosignedChange) -> Result<()> {
-        if let CosignedChange::SetParameters(parameters) = change
-            && parameters.rule == Rule::AppSupplied
-            && self.coordinator.read_chain(|chain| chain.get_parameters().learning.rule) != parameters.rule
-        {
+        if let CosignedChange::SetParameters(changed) = change {
+            let current = self.coordinator.read_chain(|chain| chain.get_parameters());
             let workers = self.scheduler.lock().list_workers();
-            if let Some(worker) = workers.iter().find(|worker| worker.load.lacks_memory_for_wide_rows) {
-                bail!(
-                    "the worker {} has too little memory for rule=app_supplied; see \"Memory and descriptors\" in docs/operations.md",
-                    worker.info.address
-                );
+            if let Some(shortage) = memory::check_change(&workers, &current, &current.apply_changes(Some(*changed))) {
+                bail!("{shortage}; see \"Memory and descriptors\" in docs/operations.md");
             }
         }
         Ok(())

@@ -25,14 +25,13 @@ impl Worker {
     pub fn start_embedded(
         (party, deployment): (Party, Deployment),
         info: WorkerInfo,
-        (shares_damaged_copies, lacks_memory_for_wide_rows): (bool, bool),
+        (shares_damaged_copies, memory_bytes): (bool, Option<u64>),
         client: Client,
         disk: Box<dyn Disk>,
         faults: Arc<MemoryFaults>,
         get_job_delay: fn() -> Duration,
     ) -> Result<(Self, Monitor)> {
-        let identity =
-            Identity { shares_damaged_copies, lacks_memory_for_wide_rows, ..Identity::new(party, info, deployment) };
+        let identity = Identity { shares_damaged_copies, memory_bytes, ..Identity::new(party, info, deployment) };
         let compute = Compute::create_inline(get_job_delay);
         // Work takes no processor time here. A fixed, arbitrary utilization keeps the roles changing.
         let utilization_percent = rand::random_range(0..=100_u8);

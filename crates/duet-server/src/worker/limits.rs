@@ -1,22 +1,12 @@
 //! Divides the memory and the descriptors that a worker has, or finds that they are too few.
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
+use duet_control::memory::{MIB, MemoryRequirement, compute_required_bytes, find_min_range_count, get_max_range_count};
 use duet_model::Rule;
 use duet_protocol::Parameters;
 
 use crate::Resources;
 
-const MIB: u64 = 1 << 20;
-/// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit.
-const BASE_MEMORY_BYTES: u64 = 448 * MIB;
-/// A serving table of 117 bytes a row, two accumulators of up to 144 with their layouts, and a slice of a further pass. The
-/// second table takes the memory of an accumulator.
-const MEMORY_BYTES_PER_ROW: u64 = 500;
-/// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
-/// replicated one), their layouts, and the totals that the other operator has yet to read.
-const MEMORY_BYTES_PER_WIDE_ROW: u64 = 2000;
-/// Under the ranking rule: two indexes of 60 bytes a row, and the pages from which the builder loads the newer one.
-const INDEX_BYTES_PER_ROW: u64 = 160;
 const MIN_BODY_BYTES: u64 = 64 * MIB;
 /// For each thread. About 1,400 uploads at 2,000,000 rows.
 const MAX_BODY_BYTES: u64 = 256 * MIB;
@@ -56,10 +46,10 @@ impl Limits {
     };
 
     /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum. That is the minimum for wide
-    /// rows if the worker has it, because the rule can change while it runs.
+    /// rows if the worker has it, because the rule can change while it runs. Otherwise it is that of the largest range
+    /// that the primary could give the worker.
     pub(super) fn derive(resources: &Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
-        let spare_bytes = compute_spare_bytes(resources, parameters, Rule::AppSupplied)
-            .or_else(|_| compute_spare_bytes(resources, parameters, parameters.learning.rule))?;
+        let spare_bytes = compute_spare_bytes(resources, parameters)?;
         let descriptor_count = resources.descriptor_count;
         ensure!(
             descriptor_count >= MIN_DESCRIPTORS,
@@ -77,32 +67,34 @@ impl Limits {
     }
 }
 
-/// Returns the memory beyond a worker's minimum under `rule`, or an error that names that minimum.
-pub(super) fn compute_spare_bytes(resources: &Resources, parameters: &Parameters, rule: Rule) -> Result<u64> {
-    let Resources { memory_bytes, overhead_bytes, memory_limit_name, .. } = *resources;
-    let Parameters { catalog_rows, learning, .. } = parameters;
-    let has_wide_rows = learning.noise.is_some() || rule == Rule::AppSupplied;
-    let row_bytes = if has_wide_rows { MEMORY_BYTES_PER_WIDE_ROW } else { MEMORY_BYTES_PER_ROW };
-    let row_bytes = row_bytes + if rule == Rule::Ranking { INDEX_BYTES_PER_ROW } else { 0 };
-    let required_bytes = overhead_bytes + BASE_MEMORY_BYTES + row_bytes * u64::from(*catalog_rows);
-    ensure!(
-        memory_bytes >= required_bytes,
-        "a worker needs at least {} MiB of memory for catalog_rows={catalog_rows}, but {memory_limit_name} is {} MiB",
-        required_bytes.div_ceil(MIB),
-        memory_bytes / MIB
-    );
-    Ok(memory_bytes - required_bytes)
+/// Returns the memory beyond a worker's minimum, or an error if it could hold no range of the catalog.
+fn compute_spare_bytes(resources: &Resources, parameters: &Parameters) -> Result<u64> {
+    let (usable_bytes, rule) = (resources.get_usable_bytes(), parameters.learning.rule);
+    if let Some(spare_bytes) = usable_bytes.checked_sub(compute_required_bytes(parameters, Rule::AppSupplied, 1)) {
+        return Ok(spare_bytes);
+    }
+    let range_count = find_min_range_count(parameters, rule, usable_bytes).unwrap_or(get_max_range_count(parameters));
+    let requirement = MemoryRequirement::new(parameters, rule, range_count);
+    usable_bytes.checked_sub(requirement.byte_count).ok_or_else(|| create_memory_error(resources, requirement))
+}
+
+/// Returns the error that names `requirement` and the lower limit of `resources`.
+pub(super) fn create_memory_error(resources: &Resources, requirement: MemoryRequirement) -> Error {
+    let requirement =
+        MemoryRequirement { byte_count: requirement.byte_count + resources.overhead_bytes, ..requirement };
+    anyhow!("{requirement}, but {} is {} MiB", resources.memory_limit_name, resources.memory_bytes / MIB)
 }
 
 #[cfg(test)]
 mod tests {
     use duet_control::aggregation::FURTHER_PASS_SLICE_COUNT;
+    use duet_control::memory::BASE_BYTES;
     use duet_dpf::Width;
 
     use super::*;
 
     const ROWS: u32 = 2_000_000;
-    const REQUIRED_BYTES: u64 = BASE_MEMORY_BYTES + ROWS as u64 * MEMORY_BYTES_PER_ROW;
+    const REQUIRED_BYTES: u64 = BASE_BYTES + ROWS as u64 * 500;
 
     fn create_parameters() -> Parameters {
         let parameters = crate::fixture::create_deployment().get_parameters().clone();
@@ -124,6 +116,18 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_needs_the_memory_of_one_section_and_spares_what_its_largest_range_leaves() {
+        let mut parameters = Parameters { catalog_rows: 8 << 20, ..create_parameters() };
+        parameters.options.section_rows = Some(1 << 20);
+        let compute_spare_mib = |memory_mib| {
+            compute_spare_bytes(&create_resources(memory_mib * MIB, 1024), &parameters).map(|bytes| bytes / MIB)
+        };
+        assert_eq!([948, 1447, 1448, 3000].map(|memory_mib| compute_spare_mib(memory_mib).unwrap()), [0, 499, 0, 552]);
+        let message = compute_spare_mib(947).unwrap_err().to_string();
+        assert!(message.contains("at least 948 MiB of memory for catalog_rows=8388608 in 8 ranges"), "{message}");
+    }
+
+    #[test]
     fn wide_rows_raise_the_minimum() {
         let mut parameters = create_parameters();
         parameters.learning.rule = Rule::AppSupplied;
@@ -133,7 +137,7 @@ mod tests {
 
     #[test]
     fn phones_get_no_memory_that_a_change_of_the_rule_would_need() {
-        let wide_bytes = BASE_MEMORY_BYTES + ROWS as u64 * MEMORY_BYTES_PER_WIDE_ROW;
+        let wide_bytes = BASE_BYTES + ROWS as u64 * 2000;
         assert_eq!(derive_limits(wide_bytes, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
     }
 
@@ -152,7 +156,7 @@ mod tests {
             + SPARSE_LAYOUT_ROW_BYTES;
         let row_bytes = steady_bytes.max(first_round_bytes) + 2 * (LAYOUT_ROW_BYTES + part_bytes);
         let parameters = Parameters { catalog_rows: 20_000_000, ..create_parameters() };
-        let memory_bytes = BASE_MEMORY_BYTES + row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
+        let memory_bytes = BASE_BYTES + row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
         let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters, 1);
         assert!(result.is_err(), "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators");
     }

@@ -49,10 +49,9 @@ mod voting;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use duet_control::{DiskReserve, WorkerId, WorkerInfo};
 use duet_dpf::{Backend, Evaluator};
-use duet_model::Rule;
 use duet_protocol::{Deployment, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
@@ -69,7 +68,7 @@ use self::index::IndexService;
 use self::ingest::Ingest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
-use self::limits::{Limits, compute_spare_bytes};
+use self::limits::{Limits, create_memory_error};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
@@ -87,12 +86,12 @@ use crate::check_in::{Clock, run_check_ins};
 use crate::gateway::{Forwarder, Uplink, get_batch_interval};
 use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
-use crate::{Monitor, NodeOptions, PrimaryClient, WorkerOptions};
+use crate::{Monitor, NodeOptions, PrimaryClient, Resources, WorkerOptions};
 
 /// A serving table, an accumulator, and the next of either.
 const CATALOG_BUFFER_COUNT: usize = 3;
 
-/// Runs a worker until it is stopped, a listener fails, or the rule in force requires more memory than it has.
+/// Runs a worker until it is stopped, a listener fails, or its range requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address, stop_signal } = node;
     let phone_limits = Limits::derive(&options.resources, deployment.get_parameters(), options.thread_count)?;
@@ -108,11 +107,10 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
     let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
-    let memory_error = compute_spare_bytes(&options.resources, deployment.get_parameters(), Rule::AppSupplied).err();
     let identity = Identity {
         is_url_configured: options.is_url_configured,
         shares_damaged_copies: options.shares_damaged_copies,
-        lacks_memory_for_wide_rows: memory_error.is_some(),
+        memory_bytes: Some(options.resources.get_usable_bytes()),
         ..Identity::new(party, info, deployment)
     };
     monitor.register_traffic(tls.get_traffic());
@@ -134,9 +132,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         let count_flips = |faults: Arc<MemoryFaults>, CountBitFlips {}| std::future::ready(Ok(faults.count_flips()));
         rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
-    if let Some(error) = memory_error {
-        loops.spawn(fail_on_wide_rows(shared.view.clone(), error));
-    }
+    loops.spawn(fail_on_memory_shortage(shared.view.clone(), options.resources));
     let (https_router, wait_until_idle) = shutdown::refuse_after_stop(https_router, stop_signal);
     loops.spawn(wait_until_idle);
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
@@ -144,16 +140,10 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     loops.join_next().await.expect("the set has tasks")?
 }
 
-/// Returns `error` once the rule in force is `app_supplied`. The deployment file has only the first rule.
-async fn fail_on_wide_rows(view: Arc<View>, error: anyhow::Error) -> Result<()> {
-    wait_for_value(&view.status, |status| {
-        status
-            .as_ref()
-            .is_some_and(|status| status.is_synchronized && status.parameters.rule == Rule::AppSupplied)
-            .then_some(())
-    })
-    .await;
-    Err(error).context("the operators have set rule=app_supplied")
+/// Fails once the primary finds too little in `resources`. The deployment file has only the first rule and geometry.
+async fn fail_on_memory_shortage(view: Arc<View>, resources: Resources) -> Result<()> {
+    let requirement = wait_for_value(&view.unmet_requirement, |requirement| *requirement).await;
+    Err(create_memory_error(&resources, requirement))
 }
 
 /// Returns the `IP:port` behind `address`, unless it already is one. If `listen` names no IP address, it is that of the
@@ -182,8 +172,8 @@ pub(crate) struct Identity {
     is_url_configured: bool,
     /// See [`WorkerOptions::shares_damaged_copies`].
     shares_damaged_copies: bool,
-    /// See [`duet_control::WorkerLoad::lacks_memory_for_wide_rows`].
-    lacks_memory_for_wide_rows: bool,
+    /// See [`duet_control::WorkerLoad::memory_bytes`].
+    memory_bytes: Option<u64>,
     deployment: Deployment,
 }
 
@@ -229,7 +219,7 @@ impl Identity {
             info,
             is_url_configured: true,
             shares_damaged_copies: false,
-            lacks_memory_for_wide_rows: false,
+            memory_bytes: None,
             deployment,
         }
     }

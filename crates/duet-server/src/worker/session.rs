@@ -223,6 +223,9 @@ impl PrimarySession {
                         *self.cordon_period.lock() = Some((period, Instant::now()))
                     }
                     WorkerCommand::Delete(blob) => garbage.push(blob),
+                    WorkerCommand::RequireMemory(requirement) => {
+                        _ = self.view.unmet_requirement.send_replace(Some(requirement))
+                    }
                 }
             }
             if !garbage.is_empty() {
@@ -320,7 +323,7 @@ impl PrimarySession {
             stall_ms: self.stall_monitor.get_stall_ms(),
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
-            lacks_memory_for_wide_rows: self.identity.lacks_memory_for_wide_rows,
+            memory_bytes: self.identity.memory_bytes,
             upload_report,
             token_report,
             is_certificate_expired: self.clock.find_agreed_time().is_some_and(|now| self.client.is_expired_at(now)),

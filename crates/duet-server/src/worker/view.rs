@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use duet_control::memory::MemoryRequirement;
 use duet_control::{RangeId, RoundStatus, WorkerDirectory, WorkerRole, WorkerState};
 use duet_protocol::http::ErrorCode;
 use duet_transport::Side;
@@ -30,6 +31,8 @@ pub(crate) struct View {
     pub(crate) role: watch::Sender<WorkerRole>,
     /// This worker's range in the same directory.
     pub(crate) range: watch::Sender<RangeId>,
+    /// The memory that this worker's range needs, if that is more than it has.
+    pub(crate) unmet_requirement: watch::Sender<Option<MemoryRequirement>>,
     /// The URL of each worker that has recently left the directory, and when it did.
     departures: Mutex<Vec<(String, Instant)>>,
 }

@@ -192,10 +192,13 @@ async fn run_worker(
     let url = format!("https://{id:?}");
     let info = WorkerInfo { address: id.get_address(), socket_address: None, url, zone: topology.get_zone(id) };
     let deployment = topology.deployment.clone();
+    let parameters = deployment.get_parameters();
+    let memory_bytes = (topology.lacks_memory_for_wide_rows)
+        .then(|| duet_control::memory::compute_required_bytes(parameters, duet_model::Rule::AppSupplied, 1) - 1);
     let (EmbeddedWorker { rpc_router, https_router, mut loops }, monitor) = EmbeddedWorker::start_embedded(
         (id.get_party(), deployment),
         info,
-        (topology.shares_damaged_copies, topology.lacks_memory_for_wide_rows),
+        (topology.shares_damaged_copies, memory_bytes),
         client,
         Box::new(disk),
         faults,

@@ -162,6 +162,7 @@ impl StubWorker {
                     | WorkerCommand::SetPasses(_)
                     | WorkerCommand::RecordRelease(_)
                     | WorkerCommand::SetCordonPeriod(_)
+                    | WorkerCommand::RequireMemory(_)
                     | WorkerCommand::Aggregate(_) => {}
                 }
             }

@@ -91,6 +91,10 @@ pub struct Cluster {
     pub max_disk_bytes: Option<u64>,
     /// See [`Policy::min_workers_for_roles`].
     pub min_workers_for_roles: usize,
+    /// See [`Policy::min_range_count`].
+    pub min_range_count: u16,
+    /// Each worker acts as on a machine with this much memory.
+    pub worker_memory_bytes: Option<u64>,
 }
 
 impl Scenario {
@@ -180,6 +184,8 @@ impl Default for Cluster {
             worker_thread_count: None,
             max_disk_bytes: None,
             min_workers_for_roles: Policy::new(0).min_workers_for_roles,
+            min_range_count: Policy::new(0).min_range_count,
+            worker_memory_bytes: None,
         }
     }
 }

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// The number of evaluation threads [default: one for each core]
     #[arg(long, env = "DUET_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+    /// Act as on a machine with this much memory [default: the lowest of the machine's, the cgroup's and the process's limits]
+    #[arg(long, env = "DUET_MEMORY_BYTES", value_name = "BYTES")]
+    memory_bytes: Option<u64>,
     /// Refuse uploads when the data directory holds this much [default: when the disk is nearly full]
     #[arg(long, env = "DUET_MAX_DISK_BYTES", value_name = "BYTES")]
     max_disk_bytes: Option<u64>,
@@ -51,7 +54,17 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { node, https_listen, url, zone, threads, max_disk_bytes, share_damaged_copies, allow_memory_faults }: Arguments,
+    Arguments {
+        node,
+        https_listen,
+        url,
+        zone,
+        threads,
+        memory_bytes,
+        max_disk_bytes,
+        share_damaged_copies,
+        allow_memory_faults,
+    }: Arguments,
 ) -> Result<()> {
     let (host, _) = split_address(&node.identity.address)?;
     let https_listen =
@@ -63,7 +76,7 @@ pub fn run(
         url: url.unwrap_or_else(|| format!("https://{host}:{}", https_listen.port())),
         zone: zone.unwrap_or_default(),
         thread_count,
-        resources: measure_resources(thread_count)?,
+        resources: measure_resources(thread_count, memory_bytes)?,
         max_disk_bytes,
         shares_damaged_copies: share_damaged_copies,
         allows_memory_faults: allow_memory_faults,

@@ -16,9 +16,10 @@ const BASE_MAPPED_BYTES: u64 = 256 << 20;
 const MAPPED_BYTES_PER_THREAD: u64 = 12 << 20;
 
 /// Returns the limits on descriptors and processor time, and the limit on memory that leaves the least to a worker with `thread_count` threads.
-pub fn measure_resources(thread_count: usize) -> Result<Resources> {
+pub fn measure_resources(thread_count: usize, configured_bytes: Option<u64>) -> Result<Resources> {
     let mapped_bytes = BASE_MAPPED_BYTES + MAPPED_BYTES_PER_THREAD * thread_count as u64;
     let memory_limits = [
+        (configured_bytes, 0, "--memory-bytes"),
         (Meminfo::from_file("/proc/meminfo").ok().map(|memory| memory.mem_total), 0, "the machine's memory"),
         (read_cgroup_memory_limit(Path::new(PROCESS_DIRECTORY)), 0, "the cgroup's memory limit"),
         (Some(Resource::AS.get_soft()?), mapped_bytes, "the limit on the address space (ulimit -v)"),

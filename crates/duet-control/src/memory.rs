@@ -1,0 +1,93 @@
+//! The memory that a worker needs. Workers, the primary and the command line all use these formulas.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::Rule;
+use duet_protocol::Parameters;
+
+use crate::{RangeId, WorkerStatus};
+
+/// The bytes of the unit in which messages state memory.
+pub const MIB: u64 = 1 << 20;
+/// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit for phones.
+pub const BASE_BYTES: u64 = 448 * MIB;
+/// A serving table of 117 bytes a row, two accumulators of up to 144 with their layouts, and a slice of a further pass. The
+/// second table takes the memory of an accumulator.
+const BYTES_PER_ROW: u64 = 500;
+/// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
+/// replicated one), their layouts, and the totals that the other operator has yet to read.
+const BYTES_PER_WIDE_ROW: u64 = 2000;
+/// Under the ranking rule: two indexes of 60 bytes a row, and the pages from which the builder loads the newer one.
+const INDEX_BYTES_PER_ROW: u64 = 160;
+
+/// The memory that each worker needs, and what that follows from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemoryRequirement {
+    /// The memory.
+    pub byte_count: u64,
+    /// The rows of the catalog.
+    pub catalog_rows: u32,
+    /// The training rule.
+    pub rule: Rule,
+    /// The operator's number of ranges.
+    pub range_count: u16,
+}
+
+impl MemoryRequirement {
+    /// Returns the requirement of the largest of `range_count` ranges under `rule`, which replaces that of `parameters`.
+    pub fn new(parameters: &Parameters, rule: Rule, range_count: u16) -> Self {
+        let byte_count = compute_required_bytes(parameters, rule, range_count);
+        Self { byte_count, catalog_rows: parameters.catalog_rows, rule, range_count }
+    }
+}
+
+impl fmt::Display for MemoryRequirement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { byte_count, catalog_rows, rule, range_count } = self;
+        let required_mib = byte_count.div_ceil(MIB);
+        write!(formatter, "a worker needs at least {required_mib} MiB of memory for catalog_rows={catalog_rows}")?;
+        if *range_count > 1 {
+            write!(formatter, " in {range_count} ranges")?;
+        }
+        write!(formatter, " and rule={rule}")
+    }
+}
+
+/// Returns the memory of a worker that has the largest of `range_count` ranges under `rule`, which replaces that of
+/// `parameters`. More ranges never need more.
+pub fn compute_required_bytes(parameters: &Parameters, rule: Rule, range_count: u16) -> u64 {
+    let geometry = parameters.get_geometry();
+    let range_rows = RangeId::list_all(range_count).map(|range| range.get_rows(geometry).len() as u64).max();
+    let has_wide_rows = parameters.learning.noise.is_some() || rule == Rule::AppSupplied;
+    let row_bytes = if has_wide_rows { BYTES_PER_WIDE_ROW } else { BYTES_PER_ROW };
+    let index_bytes = if rule == Rule::Ranking { INDEX_BYTES_PER_ROW * u64::from(geometry.row_count) } else { 0 };
+    BASE_BYTES + row_bytes * range_rows.unwrap_or_default() + index_bytes
+}
+
+/// Returns the number of ranges at which each is one section.
+pub fn get_max_range_count(parameters: &Parameters) -> u16 {
+    parameters.get_geometry().get_section_count().try_into().unwrap_or(u16::MAX)
+}
+
+/// Returns the fewest ranges of which a worker with `memory_bytes` can hold any under `rule`. An operator needs at least
+/// as many workers.
+pub fn find_min_range_count(parameters: &Parameters, rule: Rule, memory_bytes: u64) -> Option<u16> {
+    (1..=get_max_range_count(parameters)).find(|count| compute_required_bytes(parameters, rule, *count) <= memory_bytes)
+}
+
+/// Returns why the `workers` that are not draining could not all hold a range with the `changed` parameters, if those
+/// need more memory than the `current` ones.
+pub fn check_change(workers: &[WorkerStatus], current: &Parameters, changed: &Parameters) -> Option<String> {
+    let workers = workers.iter().filter(|worker| !worker.is_draining);
+    let worker_count = workers.clone().count().try_into().unwrap_or(u16::MAX);
+    let [current, changed] = [current, changed].map(|parameters| {
+        MemoryRequirement::new(parameters, parameters.learning.rule, get_max_range_count(parameters).min(worker_count))
+    });
+    let limits = workers.filter_map(|worker| Some((worker.load.memory_bytes?, &worker.info.address)));
+    let (memory_bytes, address) = limits.min()?;
+    (changed.byte_count > memory_bytes.max(current.byte_count)).then(|| {
+        let (rule, memory_mib) = (changed.rule, memory_bytes / MIB);
+        format!("the worker {address} has too little memory for rule={rule}: {changed}, but it has {memory_mib} MiB")
+    })
+}
