@@ -265,6 +265,8 @@ fn read_safetensors(path: &Path) -> Result<EmbeddingFile> {
     let read_tensor = |name: &str| -> Result<Option<Tensor>> {
         let Ok(view) = file.tensor(name) else { return Ok(None) };
         let values = match view.dtype() {
+            Dtype::F16 => convert_bytes(view.data(), |bytes| half::f16::from_le_bytes(bytes).to_f32()),
+            Dtype::BF16 => convert_bytes(view.data(), |bytes| half::bf16::from_le_bytes(bytes).to_f32()),
             Dtype::F32 => convert_bytes(view.data(), f32::from_le_bytes),
             Dtype::F64 => convert_bytes(view.data(), |bytes| f64::from_le_bytes(bytes) as f32),
             Dtype::I32 => convert_bytes(view.data(), |bytes| i32::from_le_bytes(bytes) as f32),
@@ -312,8 +314,8 @@ fn read_npy_tensor(path: &Path) -> Result<Tensor> {
     let values = match file.dtype().descr().trim_matches(['\'', '<', '>']) {
         "f4" => read_npy_values(file)?,
         "f8" => read_npy_values::<f64>(file)?.into_iter().map(|value| value as f32).collect(),
-        "f2" => bail!("the array has the type float16; convert it to float32"),
-        other => bail!("the array has the type {other}, expected float32 or float64"),
+        "f2" => read_npy_values::<half::f16>(file)?.into_iter().map(f32::from).collect(),
+        other => bail!("the array has the type {other}, expected float16, float32 or float64"),
     };
     Ok(Tensor { shape, values })
 }

@@ -4,6 +4,7 @@
 //! the error names the option that settles it.
 
 mod columns;
+mod container;
 mod error;
 mod header;
 mod layout;
@@ -64,7 +65,8 @@ pub(crate) fn read_ratings(
     visit: impl FnMut(RatingLine),
 ) -> Result<FileSummary, ReadError> {
     let bytes = std::fs::read(path).map_err(|source| ReadError::Io { path: path.into(), source })?;
-    let result = text::decode_text(bytes).and_then(|text| {
+    let result = container::unpack_table(bytes, options).and_then(|(bytes, options)| {
+        let text = text::decode_text(bytes)?;
         let delimiter = match options.separator {
             Some(Separator(delimiter)) => delimiter,
             None => separator::detect_delimiter(&text, options)?,

@@ -5,14 +5,12 @@ use super::error::ParseError;
 const DECOMPRESS: &str = "decompress it first";
 const CONVERT: &str = "save it as CSV first";
 /// The leading bytes of formats that ratings are published in, the format's name, and the remedy.
-const SIGNATURES: [(&[u8], &str, &str); 9] = [
-    (b"\x1f\x8b", "compressed with gzip", DECOMPRESS),
+const SIGNATURES: [(&[u8], &str, &str); 7] = [
     (b"\xfd7zXZ\0", "compressed with xz", DECOMPRESS),
     (b"\x28\xb5\x2f\xfd", "compressed with Zstandard", DECOMPRESS),
     (b"BZh91AY&SY", "compressed with bzip2", DECOMPRESS),
     (b"PK\x03\x04", "a ZIP archive or a workbook", "extract it, or save the sheet as CSV"),
     (b"\xd0\xcf\x11\xe0", "an Excel workbook", CONVERT),
-    (b"PAR1\x15", "a Parquet file", CONVERT),
     (b"SQLite format 3\0", "an SQLite database", CONVERT),
     (b"\x93NUMPY", "a NumPy array", CONVERT),
 ];

@@ -180,11 +180,22 @@ fn no_tensor_is_ignored_or_taken_for_another() {
 }
 
 #[test]
-fn a_float16_array_is_named() {
+fn files_with_16_bit_floats_import_like_float32() {
     let directory = tempfile::tempdir().unwrap();
+    let import = |path: &std::path::Path| import_embeddings(path, &Settings::default(), 0, 1).unwrap();
+    let import_tensor = |dtype, bytes: &[u8]| {
+        let path = directory.path().join("tensor.safetensors");
+        let tensors = [("embeddings", TensorView::new(dtype, vec![1, 1], bytes).unwrap())];
+        safetensors::serialize_to_file(tensors, None, &path).unwrap();
+        import(&path)
+    };
+    let expected = import_tensor(Dtype::F32, &1.5f32.to_le_bytes());
+    assert_ne!(import_tensor(Dtype::F32, &1f32.to_le_bytes()), expected);
+    assert_eq!(import_tensor(Dtype::F16, &[0, 0x3e]), expected);
+    assert_eq!(import_tensor(Dtype::BF16, &[0xc0, 0x3f]), expected);
+
     let path = directory.path().join("half.npy");
     let header = b"{'descr': '<f2', 'fortran_order': False, 'shape': (1, 1)}\n";
-    std::fs::write(&path, [b"\x93NUMPY\x01\0", &[header.len() as u8, 0][..], header, &[0; 2]].concat()).unwrap();
-    let message = format!("{:#}", import_embeddings(&path, &Settings::default(), 0, 1).unwrap_err());
-    assert!(message.contains("float16; convert it to float32"), "{message}");
+    std::fs::write(&path, [b"\x93NUMPY\x01\0", &[header.len() as u8, 0][..], header, &[0, 0x3e]].concat()).unwrap();
+    assert_eq!(import(&path), expected);
 }

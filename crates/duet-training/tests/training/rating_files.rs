@@ -176,9 +176,9 @@ fn an_ambiguous_file_is_refused_until_the_named_option_settles_it() {
 #[test]
 fn other_formats_are_named() {
     for (bytes, expected) in [
-        (&b"\x1f\x8b\x08\0"[..], "is compressed with gzip"),
+        (&b"\x1f\x8b\x08\0"[..], "is a damaged gzip file"),
         (b"\xfd7zXZ\0\0", "is compressed with xz"),
-        (b"PAR1\x15\x04", "is a Parquet file"),
+        (b"PAR1\x15\x04", "is a Parquet file that cannot be read"),
         (b"PK\x03\x04", "is a ZIP archive or a workbook"),
         (b"{\"user\":7,\"track\":501,\"rating\":4}\n", "is JSON"),
         (b"[\n  {\n", "is JSON"),
@@ -317,4 +317,28 @@ fn a_line_with_a_missing_value_is_refused() {
 #[test]
 fn names_that_resemble_missing_values_are_text() {
     assert_eq!(describe_ratings("Nan,None,4\nNone,Na,1\n", ReadOptions::default()), "Nan/None=4 None/Na=1");
+}
+
+#[test]
+fn gzip_and_parquet_files_read_like_the_plain_file() {
+    let expected = describe_ratings(include_bytes!("../data/ratings.csv"), ReadOptions::default());
+    assert_eq!(expected, "#1/7=4.5 #1/10000000000000001=1.234 a, \"b\"/7=2");
+    let files: [&[u8]; 5] = [
+        include_bytes!("../data/ratings.csv.gz"),
+        include_bytes!("../data/ratings-snappy.parquet"),
+        include_bytes!("../data/ratings-gzip.parquet"),
+        include_bytes!("../data/ratings-lz4.parquet"),
+        include_bytes!("../data/ratings-zstd.parquet"),
+    ];
+    for bytes in files {
+        assert_eq!(describe_ratings(bytes, ReadOptions::default()), expected);
+        let error = read_dataset(&bytes[..bytes.len() - 1], None, ReadOptions::default()).err().unwrap().to_string();
+        assert!(error.contains("gzip file") || error.contains("Parquet file"), "{error}");
+    }
+}
+
+#[test]
+fn a_null_in_a_parquet_file_is_refused_with_its_line() {
+    let error = read_dataset(include_bytes!("../data/null.parquet"), None, ReadOptions::default()).err().unwrap();
+    assert!(error.to_string().contains("line 3"), "{error}");
 }
