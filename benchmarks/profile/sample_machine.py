@@ -3,6 +3,7 @@
 Usage: sample_machine.py PID [METRICS_URL]
 """
 
+import contextlib
 import json
 import os
 import sys
@@ -27,7 +28,12 @@ def read_threads(pid: int) -> dict[str, tuple[str, str, int, int]]:
         except OSError:
             continue
         name, fields = head.partition("(")[2], tail.split()
-        threads[thread_id] = (name if name in KERNEL_THREAD_NAMES else "io", fields[0], int(fields[11]), int(fields[12]))
+        threads[thread_id] = (
+            name if name in KERNEL_THREAD_NAMES else "io",
+            fields[0],
+            int(fields[11]),
+            int(fields[12]),
+        )
     return threads
 
 
@@ -54,7 +60,7 @@ def main() -> None:
     pid, sample_count = int(sys.argv[1]), 0
     previous = read_threads(pid)
     ticks: Counter[str] = Counter()
-    while Path(f"/proc/{pid}").exists():
+    while True:
         for _ in range(STATES_PER_SAMPLE):
             time.sleep(STATE_INTERVAL_SECONDS)
             threads = read_threads(pid)
@@ -65,7 +71,7 @@ def main() -> None:
             ticks[f"{name}_user"] += user_ticks - previous_user_ticks
             ticks[f"{name}_system"] += system_ticks - previous_system_ticks
         previous = threads
-        machine_ticks = dict(zip(CPU_FIELDS, map(int, Path("/proc/stat").read_text().split()[1:])))
+        machine_ticks = dict(zip(CPU_FIELDS, map(int, Path("/proc/stat").read_text().split()[1:]), strict=False))
         sample: dict[str, object] = {"time": round(time.time(), 3), "ticks": {**ticks, **machine_ticks}}
         if len(sys.argv) > 2 and sample_count % SAMPLES_PER_SCRAPE == 0:
             sample["metrics"] = scrape_metrics(sys.argv[2])
@@ -74,4 +80,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        main()

@@ -63,7 +63,9 @@ def read_machine(directory: Path, host: str, kind: str) -> Machine:
     def read_lines(suffix: str) -> list[str]:
         return [line for path in directory.rglob(host + suffix) for line in path.read_text().splitlines(keepends=True)]
 
-    log = [(datetime.fromisoformat(line.split()[0]).timestamp(), line) for line in read_lines(".log") if line[0].isdigit()]
+    log = [
+        (datetime.fromisoformat(line.split()[0]).timestamp(), line) for line in read_lines(".log") if line[0].isdigit()
+    ]
     return Machine(host, kind, log, [json.loads(line) for line in read_lines(".samples") if line.endswith("\n")])
 
 
@@ -86,7 +88,9 @@ def split_ticks(ticks: Counter[str]) -> dict[str, float]:
         "Publication and index": pool_ticks["publish"] + pool_ticks["index"],
         "TLS and messages": pool_ticks["io"],
         "Kernel, for Duet": sum(count for name, count in ticks.items() if name.endswith("_system")),
-        "Kernel, other": ticks["system"] + ticks["irq"] + ticks["softirq"]
+        "Kernel, other": ticks["system"]
+        + ticks["irq"]
+        + ticks["softirq"]
         - sum(count for name, count in ticks.items() if name.endswith("_system")),
         "Other programs": ticks["user"] + ticks["nice"] - sum(pool_ticks.values()),
         "Withheld": ticks["steal"],
@@ -98,7 +102,9 @@ def print_shares(machines: list[Machine], start: float, end: float) -> None:
     groups: dict[str, list[dict[str, float]]] = defaultdict(list)
     for machine in machines:
         if "coordinator" not in machine.kind:
-            groups[machine.get_group((start + end) / 2)].append(split_ticks(machine.subtract_counters("ticks", start, end)))
+            groups[machine.get_group((start + end) / 2)].append(
+                split_ticks(machine.subtract_counters("ticks", start, end))
+            )
     names = sorted(groups)
 
     def format_share(name: str, use: str) -> str:
@@ -127,7 +133,9 @@ def print_phases(machines: list[Machine], version: int, start: float, seal: floa
         times.sort(key=lambda pair: pair[0])
         quantiles = [times[math.ceil(share * len(times)) - 1][0] for share in (0.5, 0.9, 1)]
         tail_starts[step] = quantiles[1]
-        rows.append([step, str(len(times)), *(f"{time - seal:.2f}" for time in quantiles), describe_machine(times[-1][1])])
+        rows.append(
+            [step, str(len(times)), *(f"{time - seal:.2f}" for time in quantiles), describe_machine(times[-1][1])]
+        )
     print_table(["Seconds after the seal", "Workers", "Half", "90%", "Last", "The last worker"], rows)
     return tail_starts["Copies"]
 
@@ -154,7 +162,9 @@ def main() -> None:
     machines = [read_machine(directory, *line.split()) for line in hosts_path.read_text().splitlines()]
 
     def find_ledger_time(pattern: str) -> float:
-        times = [time for machine in machines if machine.kind == "leader-coordinator" if (time := machine.find_time(pattern))]
+        times = [
+            time for machine in machines if machine.kind == "leader-coordinator" if (time := machine.find_time(pattern))
+        ]
         return min(times) if times else sys.exit(f"no log of the leader's coordinators matches {pattern}")
 
     start, seal = (find_ledger_time(rf"open_round={index}\b") for index in (round_index, round_index + 1))

@@ -10,8 +10,10 @@ use super::error::ParseError;
 use super::options::{ReadOptions, Separator};
 
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
-/// The second byte starts the header of a page, or the metadata of a file without rows.
+/// The fifth byte starts the header of a page, or the metadata of a file without rows.
 const PARQUET_SIGNATURE: &[u8] = b"PAR1\x15";
+/// Starts the name of the column in which pandas stores an unnamed index.
+const PANDAS_INDEX_PREFIX: &str = "__index_level_";
 
 /// Returns the table in `bytes`, and `options` with what the file's format settles.
 pub(super) fn unpack_table(mut bytes: Vec<u8>, options: ReadOptions) -> Result<(Vec<u8>, ReadOptions), ParseError> {
@@ -35,9 +37,12 @@ pub(super) fn unpack_table(mut bytes: Vec<u8>, options: ReadOptions) -> Result<(
 fn convert_parquet(bytes: Bytes) -> anyhow::Result<Vec<u8>> {
     let reader = SerializedFileReader::new(bytes)?;
     let mut writer = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(Vec::new());
-    writer.write_record(reader.metadata().file_metadata().schema().get_fields().iter().map(|column| column.name()))?;
+    let is_data = |name: &str| !name.starts_with(PANDAS_INDEX_PREFIX);
+    let columns = reader.metadata().file_metadata().schema().get_fields();
+    writer.write_record(columns.iter().map(|column| column.name()).filter(|name| is_data(name)))?;
     for row in reader.get_row_iter(None)? {
-        writer.write_record(row?.into_columns().into_iter().map(|(_, field)| format_field(field)))?;
+        let fields = row?.into_columns().into_iter().filter(|(name, _)| is_data(name));
+        writer.write_record(fields.map(|(_, field)| format_field(field)))?;
     }
     Ok(writer.into_inner()?)
 }
