@@ -8,7 +8,7 @@ issuer_key=$(duet token generate-key --key token-issuer.key)
 set_up_operator() {
     mkdir "$1"
     cat >"$1/duet.toml" <<TOML
-format_version = 2
+format_version = 3
 party = "$1"
 coordinators = ["$1-coordinator-0:7400", "$1-coordinator-1:7400", "$1-coordinator-2:7400"]
 endpoints = ["https://127.0.0.1:$2", "https://127.0.0.1:$(($2 + 1))", "https://127.0.0.1:$(($2 + 2))"]

@@ -189,8 +189,8 @@ def test_errors_name_their_category_and_cause(cluster: Cluster, tmp_path: Path) 
     phone.set_token("not-a-token")
     with pytest.raises(TokenRequiredError, match="401"):
         asyncio.run(phone.run_session(RATINGS))
-    with pytest.raises(InvalidArgumentError, match="row_count=1000"):
-        asyncio.run(phone.run_session([Rating(row=1000, value=3.0)]))
+    with pytest.raises(InvalidArgumentError, match="row_count=67108864"):
+        asyncio.run(phone.run_session([Rating(row=1 << 26, value=3.0)]))
     with pytest.raises(InvalidArgumentError, match="max_rating=5"):
         asyncio.run(phone.run_session([Rating(row=1, value=5000.0)]))
 

@@ -15,9 +15,12 @@ use crate::party::PartyName;
 use crate::token_issuer::parse_issuer_key;
 use crate::{PolicySettings, files};
 
-/// The format version of a new [`Config`]. An omitted `parameters.learning.unit` is [`DEFAULT_UNIT`] in it.
-pub const CONFIG_VERSION: u32 = 2;
-/// The format version in which an omitted unit is [`MAX_UNIT`]. Nothing else differs.
+/// The format version of a new [`Config`]. An omitted `parameters.learning.unit` is [`DEFAULT_UNIT`] in it, and
+/// the catalog has the default sections.
+pub const CONFIG_VERSION: u32 = 3;
+/// The format version in which a catalog without `section_rows` has one section.
+const ONE_SECTION_CONFIG_VERSION: u32 = 2;
+/// The format version in which an omitted unit is also [`MAX_UNIT`]. Nothing else differs.
 const MAX_UNIT_CONFIG_VERSION: u32 = 1;
 /// The supported sizes of a Raft group. An even size survives no more failures than the odd size below it.
 pub const COORDINATOR_COUNTS: RangeInclusive<usize> = 1..=15;
@@ -31,7 +34,7 @@ const SAFE_COORDINATOR_COUNT: usize = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// 1 or [`CONFIG_VERSION`].
+    /// From 1 to [`CONFIG_VERSION`].
     pub format_version: u32,
     /// Which of the two operators this is.
     #[serde(with = "PartyName")]
@@ -95,12 +98,15 @@ impl Config {
         let Header { format_version, parameters } = toml::from_str(text)?;
         ensure!(
             (MAX_UNIT_CONFIG_VERSION..=CONFIG_VERSION).contains(&format_version),
-            "format_version={format_version} is unsupported, expected {MAX_UNIT_CONFIG_VERSION} or {CONFIG_VERSION}"
+            "format_version={format_version} is unsupported, expected {MAX_UNIT_CONFIG_VERSION} to {CONFIG_VERSION}"
         );
         let mut config: Self = toml::from_str(text)?;
         let has_unit = parameters.and_then(|table| table.learning).is_some_and(|table| table.contains_key("unit"));
-        if format_version == CONFIG_VERSION && !has_unit {
+        if format_version > MAX_UNIT_CONFIG_VERSION && !has_unit {
             config.parameters.learning.unit = DEFAULT_UNIT;
+        }
+        if format_version > ONE_SECTION_CONFIG_VERSION {
+            config.parameters.set_default_sections();
         }
         config.validate()?;
         Ok(config)
@@ -109,9 +115,14 @@ impl Config {
     /// Validates the configuration and replaces the file at `path` with it.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.validate()?;
-        // The serialized settings omit `MAX_UNIT`, so the file needs the version in which that is the default.
-        let is_unit_omitted = self.parameters.learning.unit == MAX_UNIT;
-        let format_version = if is_unit_omitted { MAX_UNIT_CONFIG_VERSION } else { CONFIG_VERSION };
+        // The serialized settings omit `MAX_UNIT` and a single section, so the file needs a version with those defaults.
+        let mut with_sections = self.parameters.clone();
+        with_sections.set_default_sections();
+        let format_version = match self.parameters.learning.unit {
+            MAX_UNIT => MAX_UNIT_CONFIG_VERSION,
+            _ if with_sections != self.parameters => ONE_SECTION_CONFIG_VERSION,
+            _ => CONFIG_VERSION,
+        };
         files::write_public(path, &toml::to_string_pretty(&Self { format_version, ..self.clone() })?)
     }
 
@@ -218,7 +229,7 @@ max_round_size = 30000
     #[test]
     fn errors_name_the_key() {
         for (old, new, expected) in [
-            ("format_version = 1", "format_version = 3\nfuture_key = 1", "format_version=3"),
+            ("format_version = 1", "format_version = 4\nfuture_key = 1", "format_version=4"),
             ("party", "parti", "unknown field `parti`"),
             ("\"leader\"", "\"follower\"", "unknown variant `follower`"),
             ("a.example:7400", "a.example", "coordinators: \"a.example\""),

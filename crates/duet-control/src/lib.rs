@@ -45,8 +45,8 @@ pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
 pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition, compute_check_in_interval};
 pub use ledger_record::LedgerRecord;
 pub use messages::{
-    Admission, BaseShard, EndpointState, Event, ModelLocations, Registration, RoundStatus, Session, ShardBuild, Task,
-    Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
+    Admission, BaseShard, EndpointState, Event, GrowthInputs, ModelLocations, Registration, RoundStatus, Session,
+    ShardBuild, Task, Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
 };
 pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;

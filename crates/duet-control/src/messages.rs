@@ -181,6 +181,8 @@ pub enum WorkerCommand {
     Aggregate(AggregationCommand),
     /// Produces a blob.
     Run(Task),
+    /// Runs a [`Task::Build`] of a shard whose bounds a growth changes.
+    Grow(Task, Arc<GrowthInputs>),
     /// Drops all accumulators and tasks, because the worker is no longer active and they have gone to others.
     DiscardWork,
     /// States the period of the cordon that begins, for later registrations.
@@ -253,6 +255,8 @@ pub struct ModelLocations {
 /// The inputs of one shard of the next version: that shard of the preceding version, and what the round adds to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BaseShard {
+    /// The rows of the preceding version's catalog.
+    pub catalog_rows: u32,
     /// The hash of the exact rows.
     pub hash: Digest,
     /// The hash of the serving rows, if the version has them.
@@ -277,6 +281,15 @@ pub struct BaseShard {
     pub replacement: Option<(u64, Digest)>,
 }
 
+/// The inputs of a shard that a growth adds, or whose bounds it changes. The `hash` of its [`BaseShard`] is theirs.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GrowthInputs {
+    /// The geometry of the next version.
+    pub geometry: duet_protocol::Geometry,
+    /// Each shard of the preceding version that holds any of its rows, with its index.
+    pub sources: Vec<(u32, BaseShard)>,
+}
+
 /// The result of one [`Task::Build`]. A version takes all of its blobs or none, and only if it has the same inputs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ShardBuild {
@@ -294,6 +307,7 @@ pub struct ShardBuild {
 
 /// Work that changes the blobs on the worker's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "a task is a `Copy` key, and most tasks are builds")]
 pub enum Task {
     /// Computes one shard of the next version.
     Build {

@@ -45,6 +45,10 @@ pub enum LedgerError {
          lower it in steps as that minimum falls"
     )]
     MaximumBelowMinimum { max_round_size: u32, min_round_size: u32 },
+    #[error("the catalog can only grow, but it has {agreed}, and the change sets {requested}")]
+    NoGrowth { agreed: duet_protocol::Geometry, requested: duet_protocol::Geometry },
+    #[error("the catalog cannot grow until the agreed restore is published")]
+    GrowthDuringRestore,
     #[error("block {height} has the rules {rules:?}, expected {:?}", Rules::LATEST)]
     OutdatedRules { height: u64, rules: Rules },
     #[error("block {height} ends an epoch after {duration:?} on the helper's clock, expected {EPOCH_DURATION:?}")]

@@ -4,21 +4,26 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_dpf::Catalog;
+use duet_dpf::{Catalog, MAX_CATALOG_ROWS, get_default_section_rows};
 use duet_model::IndexShape;
 use serde::{Deserialize, Serialize};
 
 use crate::record::VerifiedHeaders;
-use crate::{Digest, Domain, Error, Geometry, IssuerKey, ParameterOptions, Party, PublicKey, RequestKind, hash_value};
+use crate::{
+    Digest, Domain, Error, Geometry, IssuerKey, MutableParameters, ParameterOptions, Party, PublicKey, RequestKind,
+    hash_value,
+};
 
 /// The format version of a [`Profile`].
 pub const PROFILE_VERSION: u32 = 1;
 
+/// The bytes of a deployment's ID that are the same in every geometry's ID.
+const ID_PREFIX_BYTES: usize = 28;
 /// Bounds the ledger's deduplication state to this many lists.
 const MAX_STALENESS_LIMIT: u32 = 64;
 
 /// The settings that both operators must choose identically. The deployment ID hashes their first values, and
-/// only the [`MutableParameters`](crate::MutableParameters) can change later.
+/// only the [`MutableParameters`] can change later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
@@ -133,6 +138,29 @@ impl Parameters {
         Geometry { row_count: self.catalog_rows, section_rows: self.options.section_rows }
     }
 
+    /// Gives a new deployment the default sections, unless it has chosen some or they would change no key and no shard.
+    pub fn set_default_sections(&mut self) {
+        let (given, section_rows) = (self.get_geometry(), Some(get_default_section_rows(self.catalog_rows)));
+        let default = Geometry { section_rows, ..given };
+        if default.get_section_count() > 1 || default.get_shard_rows(0) != given.get_shard_rows(0) {
+            self.options.section_rows = given.section_rows.or(section_rows);
+        }
+    }
+
+    /// Returns the change that grows the catalog to `row_count` rows. Without `section_rows`, the sections keep their size if
+    /// that is valid, and otherwise get the default.
+    pub fn grow_catalog(&self, row_count: u32, section_rows: Option<u32>) -> MutableParameters {
+        let is_valid = |&rows: &u32| {
+            let geometry = Geometry { row_count, section_rows: Some(rows) };
+            self.create_catalog(geometry).is_ok() && geometry.validate_sections().is_ok()
+        };
+        let section_rows = section_rows.or(self.options.section_rows.filter(is_valid));
+        let mut changed = MutableParameters::from(self);
+        changed.options.section_rows = section_rows.or(Some(get_default_section_rows(row_count)));
+        changed.options.grown_catalog_rows = Some(row_count);
+        changed
+    }
+
     /// See [`Geometry::get_shard_count`].
     pub fn get_shard_count(&self) -> u32 {
         self.get_geometry().get_shard_count()
@@ -143,8 +171,9 @@ impl Parameters {
         self.get_geometry().get_shard_rows(shard_index)
     }
 
-    fn create_catalog(&self, Geometry { row_count, .. }: Geometry) -> Result<Catalog, duet_dpf::Error> {
-        Catalog::new(row_count, hash_value(Domain::SlotSeed, &self.seed).0)
+    fn create_catalog(&self, geometry: Geometry) -> Result<Catalog, duet_dpf::Error> {
+        let section_rows = geometry.section_rows.unwrap_or(MAX_CATALOG_ROWS);
+        Catalog::with_sections(geometry.row_count, section_rows, hash_value(Domain::SlotSeed, &self.seed).0)
     }
 }
 
@@ -271,6 +300,25 @@ impl Deployment {
         self.id
     }
 
+    /// Returns what a request names in place of the ID: the ID, with the number of rows that were added since version 0
+    /// XORed into its last 4 bytes. The catalog only grows, so its row count identifies a geometry.
+    pub fn get_geometry_id(&self) -> Digest {
+        let added_count = self.parameters.catalog_rows.wrapping_sub(self.get_first_parameters().catalog_rows);
+        let (mut id, (_, suffix)) = (self.id, split_id(self.id));
+        id.0[ID_PREFIX_BYTES..].copy_from_slice(&(suffix ^ added_count).to_le_bytes());
+        id
+    }
+
+    /// Returns the row count of the geometry whose [`Self::get_geometry_id`] is `geometry_id`.
+    pub(crate) fn decode_row_count(&self, geometry_id: Digest) -> Result<u32, Error> {
+        let ((prefix, suffix), (own_prefix, own_suffix)) = (split_id(geometry_id), split_id(self.id));
+        let row_count = self.get_first_parameters().catalog_rows.saturating_add(suffix ^ own_suffix);
+        match prefix == own_prefix && row_count <= MAX_CATALOG_ROWS {
+            true => Ok(row_count),
+            false => Err(Error::WrongDeployment { expected: self.id, actual: geometry_id }),
+        }
+    }
+
     /// Returns the first values of the shared settings, except that they have this value's geometry.
     pub fn get_parameters(&self) -> &Parameters {
         &self.parameters
@@ -316,6 +364,10 @@ impl Deployment {
             Party::Helper => &self.profiles.leader,
         }
     }
+}
+
+fn split_id(id: Digest) -> ([u8; ID_PREFIX_BYTES], u32) {
+    (id.truncate(), u32::from_le_bytes(*id.0.last_chunk().expect("an ID has 32 bytes")))
 }
 
 impl TryFrom<ProfilePair> for Deployment {

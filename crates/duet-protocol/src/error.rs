@@ -14,6 +14,8 @@ pub enum Error {
     Length { name: &'static str, expected: usize, actual: usize },
     #[error("the message is for deployment {actual}, expected {expected}")]
     WrongDeployment { expected: Digest, actual: Digest },
+    #[error("the message is for a catalog of {actual} rows, expected {expected}")]
+    WrongGeometry { expected: u32, actual: u32 },
     #[error("the request kind does not match the endpoint")]
     WrongKind,
     #[error("invalid signature on the {0}")]

@@ -7,9 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::TILE_ROWS;
 use serde::{Deserialize, Serialize};
 
-/// Bounds the manifest of a version to 16 KiB.
-const MAX_SHARD_COUNT: u32 = 512;
-
 /// Determines the keys and the shards of a version. It changes only when the catalog grows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Geometry {
@@ -20,6 +17,9 @@ pub struct Geometry {
 }
 
 impl Geometry {
+    /// Bounds the manifest of a version to 16 KiB.
+    pub const MAX_SHARD_COUNT: u32 = 512;
+
     /// Returns the number of sections, within each of which the keys permute the rows.
     pub fn get_section_count(self) -> u32 {
         self.section_rows.map_or(1, |section_rows| (self.row_count / section_rows).max(1))
@@ -66,7 +66,7 @@ impl Geometry {
 
     /// With sections this is a power of two, so that most growths keep the bounds of the shards.
     fn get_rows_per_shard(self) -> u32 {
-        let min_rows = self.row_count.div_ceil(MAX_SHARD_COUNT).max(1).next_multiple_of(TILE_ROWS as u32);
+        let min_rows = self.row_count.div_ceil(Self::MAX_SHARD_COUNT).max(1).next_multiple_of(TILE_ROWS as u32);
         if self.section_rows.is_some() { min_rows.next_power_of_two() } else { min_rows }
     }
 }
@@ -93,7 +93,7 @@ mod tests {
         ) {
             let geometry = Geometry { row_count, section_rows };
             prop_assume!(geometry.validate_sections().is_ok());
-            prop_assert!(geometry.get_shard_count() <= MAX_SHARD_COUNT);
+            prop_assert!(geometry.get_shard_count() <= Geometry::MAX_SHARD_COUNT);
             let (mut next_row, mut next_shard) = (0, 0);
             for section in (0..geometry.get_section_count()).map(|index| geometry.get_section_rows(index)) {
                 prop_assert_eq!(section.start, next_row);

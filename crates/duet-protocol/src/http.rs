@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Round, SealingKeys};
+use crate::{Digest, Round, SealingKeys, SignedVersion};
 
 /// `GET`, optionally with a [`ServiceQuery`]: a [`ServiceInfo`] in JSON.
 pub const SERVICE_PATH: &str = "/v2/service";
@@ -71,6 +71,9 @@ pub struct ServiceInfo {
     pub out_of_service_urls: Vec<String>,
     /// The time after which a client asks again.
     pub max_age_seconds: u32,
+    /// Once the catalog has grown, a recent version, whose record proves the geometry that requests must have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grown_version: Option<SignedVersion>,
     /// When to run training sessions.
     #[serde(flatten)]
     pub pacing: Pacing,
@@ -181,6 +184,8 @@ pub enum ErrorCode {
     DeviceLimit,
     /// The rule in force has no index.
     NoIndex,
+    /// The request is for a smaller catalog than the latest version's. As an upload it can no longer enter a round.
+    CatalogGrown,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -194,7 +199,7 @@ impl ErrorCode {
             Self::Unauthorized | Self::TokenExpired => 401,
             Self::NotFound | Self::NoIndex => 404,
             Self::SlowRequest => 408,
-            Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree => 409,
+            Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree | Self::CatalogGrown => 409,
             Self::Expired | Self::ListsDeleted | Self::KeyExpired => 410,
             Self::TooLarge => 413,
             Self::WrongDeployment => 421,
@@ -228,6 +233,7 @@ impl ErrorCode {
             | Self::Overloaded
             | Self::Unavailable
             | Self::WrongDeployment
+            | Self::CatalogGrown
             | Self::Unauthenticated
             | Self::NoVerdict => Some(1),
             _ => None,

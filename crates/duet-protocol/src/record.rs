@@ -242,7 +242,7 @@ impl VersionRecord {
 
     /// Returns the shortest record with the same hash that still shows `change_count`, the parameters in force and
     /// `gram_hash`.
-    pub(crate) fn fold_for_fetch(&self) -> Self {
+    pub fn fold_for_fetch(&self) -> Self {
         if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
     }
 

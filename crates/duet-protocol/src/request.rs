@@ -15,8 +15,8 @@ use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
 use crate::codec::{WIRE_VERSION, check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
 use crate::{
-    Deployment, Digest, Domain, Error, MaskSecret, OpeningKey, Party, PublicKey, SealingKeyId, SealingKeys, Secret,
-    Signable, Signature, SigningKey, UploadId, Version, encode, hash_bytes, hash_value,
+    Deployment, Digest, Domain, Error, Geometry, MaskSecret, OpeningKey, Party, PublicKey, SealingKeyId, SealingKeys,
+    Secret, Signable, Signature, SigningKey, UploadId, Version, VersionRecord, encode, hash_bytes, hash_value,
 };
 
 /// The version byte and the encoded [`RequestHeader`].
@@ -41,7 +41,7 @@ pub enum RequestKind {
 pub struct RequestHeader {
     /// Which key the request carries.
     pub kind: RequestKind,
-    /// Binds the request to the catalog size, the slot hash and both operators' keys.
+    /// Binds the request to the geometry, the slot hash and both operators' keys. See [`Deployment::get_geometry_id`].
     pub deployment_id: Digest,
     /// The key that signs the request, and that the device token certifies.
     pub device_key: PublicKey,
@@ -130,18 +130,38 @@ impl Request {
         Ok((request, mask_secret))
     }
 
-    /// Fails if `prefix` starts with another wire version, or with the header of a request for another deployment.
+    /// Fails if `prefix` starts with another wire version, or with the header of a request for another deployment or
+    /// another geometry.
     ///
-    /// This precedes every check of the length, which depends on both: a request that is valid elsewhere must not be
+    /// This precedes every check of the length, which depends on all three: a request that is valid elsewhere must not be
     /// called malformed.
-    pub fn check_prefix(deployment: &Deployment, mut prefix: &[u8]) -> Result<(), Error> {
+    pub fn check_prefix(deployment: &Deployment, prefix: &[u8]) -> Result<(), Error> {
+        let expected = deployment.get_geometry().row_count;
+        match Self::read_row_count(deployment, prefix)? {
+            Some(actual) if actual != expected => Err(Error::WrongGeometry { expected, actual }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the row count of the geometry that `prefix` names, or `None` if it has no complete header.
+    fn read_row_count(deployment: &Deployment, mut prefix: &[u8]) -> Result<Option<u32>, Error> {
         if !prefix.is_empty() {
             read_wire_version(&mut prefix)?;
         }
-        let expected = deployment.get_id();
-        match RequestHeader::deserialize(&mut prefix).ok().map(|header| header.deployment_id) {
-            Some(actual) if actual != expected => Err(Error::WrongDeployment { expected, actual }),
-            _ => Ok(()),
+        let header = RequestHeader::deserialize(&mut prefix).ok();
+        header.map(|header| deployment.decode_row_count(header.deployment_id)).transpose()
+    }
+
+    /// Like [`Self::decode`] for an upload, in whichever geometry it names. The caller must not evaluate it.
+    pub fn decode_own_upload(deployment: &Deployment, bytes: Bytes) -> Result<Self, Error> {
+        // No length depends on the sections.
+        let row_count = Self::read_row_count(deployment, &bytes)?.unwrap_or(deployment.get_geometry().row_count);
+        match row_count == deployment.get_geometry().row_count {
+            true => Self::decode(deployment, RequestKind::Upload, bytes),
+            false => {
+                let deployment = deployment.with_geometry(Geometry { row_count, section_rows: None })?;
+                Self::decode(&deployment, RequestKind::Upload, bytes)
+            }
         }
     }
 
@@ -180,6 +200,18 @@ impl Request {
     /// Returns the encoding without the check share, which is what the helper receives and what both operators store.
     pub fn get_stored_bytes(&self) -> &[u8] {
         &self.bytes[..self.layout.omit_check_share().count_bytes()]
+    }
+
+    /// Returns the result of [`Self::locate_shared_levels`] for this request's geometry.
+    pub fn get_shared_levels(&self) -> Range<usize> {
+        self.layout.levels_start..self.layout.levels_end
+    }
+
+    /// Fails unless the version of `record` has the geometry that this request names.
+    pub fn check_geometry(&self, deployment: &Deployment, record: &VersionRecord) -> Result<(), Error> {
+        let (expected, actual) =
+            (deployment.decode_row_count(self.header.deployment_id)?, record.get_geometry(deployment).row_count);
+        if actual == expected { Ok(()) } else { Err(Error::WrongGeometry { expected, actual }) }
     }
 
     /// Returns the header.
@@ -265,7 +297,7 @@ impl Request {
     ) -> Result<Self, Error> {
         let header = RequestHeader {
             kind,
-            deployment_id: deployment.get_id(),
+            deployment_id: deployment.get_geometry_id(),
             device_key: device_key.get_public_key(),
             version,
             leader_key_id: keys.leader.value.id,
@@ -347,6 +379,8 @@ impl LegacyUpload {
 /// The offsets at which the parts of a request end.
 #[derive(Clone, Copy)]
 struct Layout {
+    levels_start: usize,
+    levels_end: usize,
     public_share_end: usize,
     leader_share_end: usize,
     helper_share_end: usize,
@@ -357,6 +391,11 @@ struct Layout {
 
 impl Layout {
     fn new(catalog: &Catalog, kind: RequestKind) -> Self {
+        let Range { start: levels_start, end: levels_end } = Request::locate_shared_levels(catalog);
+        Self { levels_start, levels_end, ..Self::from_kind(catalog, kind) }
+    }
+
+    fn from_kind(catalog: &Catalog, kind: RequestKind) -> Self {
         if kind != RequestKind::Upload {
             let secret_bytes = catalog.fetch_secret_bytes();
             return Self::from_lengths(catalog.fetch_public_bytes(), secret_bytes, secret_bytes + size_of::<Secret>());
@@ -384,6 +423,8 @@ impl Layout {
         let leader_share_end = public_share_end + leader_bytes + SEALING_OVERHEAD_BYTES;
         let helper_share_end = leader_share_end + helper_bytes + SEALING_OVERHEAD_BYTES;
         Self {
+            levels_start: PREFIX_BYTES,
+            levels_end: PREFIX_BYTES,
             public_share_end,
             leader_share_end,
             helper_share_end,

@@ -44,6 +44,8 @@ impl From<duet_protocol::Error> for Failure {
         use duet_protocol::Error;
         let code = match error {
             Error::WrongDeployment { .. } => ErrorCode::WrongDeployment,
+            Error::WrongGeometry { expected, actual } if actual < expected => ErrorCode::CatalogGrown,
+            Error::WrongGeometry { .. } => ErrorCode::UnknownVersion,
             Error::WireVersion { .. } => ErrorCode::UnsupportedVersion,
             Error::ExpiredKey(_) => ErrorCode::KeyExpired,
             // One flipped bit causes these in a valid upload, which an earlier attempt may have put in a round.

@@ -82,6 +82,7 @@ fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, direc
     let mut parameters =
         Parameters { seed: scenario.seed, ..Parameters::new(scenario.catalog_rows, 1, scenario.phones_per_round) };
     parameters.options.section_rows = scenario.section_rows;
+    parameters.set_default_sections();
     parameters.options.retained_models = Some(RETAINED_VERSION_COUNT);
     parameters.options.retained_lists = Some(RETAINED_VERSION_COUNT);
     parameters.learning.noise = scenario.differential_privacy.clone();

@@ -5,6 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use duet_io::{decode_shared, encode_shared};
 use futures::future::BoxFuture;
+use tokio::sync::watch;
 
 use crate::{EncodedCall, MemoryBudget, Method, Role, RpcError, Side, framing::Body, method::check_request_size};
 
@@ -91,6 +92,28 @@ impl Router {
     pub fn require_address(mut self, address: &str) -> Self {
         self.required_addresses.push(address.to_owned());
         self
+    }
+
+    /// Returns a router that passes each call to the latest value of `routers`, all of which must have the same methods.
+    /// A call fails if its router is replaced before it has an answer.
+    pub fn follow_latest(routers: &watch::Receiver<Self>) -> Self {
+        let mut follower = routers.borrow().clone();
+        for (&name, route) in &mut follower.routes {
+            let routers = routers.clone();
+            route.handler = Arc::new(move |request| {
+                let mut routers = routers.clone();
+                let handler = routers.borrow_and_update().routes[name].handler.clone();
+                let response = handler(request);
+                Box::pin(async move {
+                    tokio::select! {
+                        biased;
+                        response = response => response,
+                        _ = routers.changed() => Err(RpcError::Failed(format!("the handler of {name} was replaced"))),
+                    }
+                })
+            });
+        }
+        follower
     }
 
     pub(crate) fn check_destination(&self, destination: &String) -> anyhow::Result<()> {

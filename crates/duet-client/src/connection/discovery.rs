@@ -54,7 +54,7 @@ impl Connection {
             .ok_or_else(|| Error::Discovery(cache.last_error.clone()))
     }
 
-    /// Makes the next request wait for a refresh, because a worker has refused the cached sealing keys.
+    /// Makes the next request wait for a refresh, because a worker has refused the cached sealing keys or geometry.
     pub(crate) fn expire_service(&self) {
         if let Some(service) = &mut self.shared.service_cache.lock().service {
             service.max_age = Duration::ZERO;
@@ -216,6 +216,7 @@ impl Connection {
             }
             info.sealing_keys.verify(deployment)?;
             info.sealing_keys.check_expiry(read_unix_time())?;
+            info.grown_version.iter().try_for_each(|version| self.record_geometry(version))?;
             Ok(info)
         });
         let result = result.await.map_err(|errors| directory.omit_unlisted_workers(errors));

@@ -43,6 +43,7 @@ impl Connection {
         let verify = |body: &[u8]| {
             let response: FetchResponse = duet_protocol::decode(body)?;
             let rows = response.open(self.get_deployment(), mask_secret, decoder, request.get_header().version)?;
+            request.check_geometry(self.get_deployment(), &response.version.record)?;
             let version = response.version.record.version;
             let OperatorChanges { change_count, parameters: changed_parameters, .. } = response.version.record.changes;
             self.record_version(version);

@@ -5,6 +5,7 @@ mod directory;
 mod discovery;
 mod exchange;
 mod fetch;
+mod geometry;
 mod index;
 mod interceptor;
 mod pool;
@@ -100,6 +101,8 @@ pub(crate) type SentBytesRecorder = Arc<dyn Fn(u64) -> BoxFuture<'static, ()> + 
 
 struct Shared {
     deployment: Deployment,
+    /// The same deployment, in the largest geometry that a co-signed record has shown.
+    current_deployment: Mutex<Arc<Deployment>>,
     options: ConnectionOptions,
     leader: Directory,
     helper: Directory,
@@ -161,6 +164,7 @@ impl Connection {
         let shared = Shared {
             leader: Directory::new(deployment.get_profile(Party::Leader), options, proxy_url)?,
             helper: Directory::new(deployment.get_profile(Party::Helper), options, proxy_url)?,
+            current_deployment: Mutex::new(Arc::new(deployment.clone())),
             deployment,
             options,
             service_cache: Mutex::default(),
@@ -216,7 +220,7 @@ impl Connection {
         self.sent_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns the deployment.
+    /// Returns the deployment as it was given. Its catalog may have grown since.
     pub fn get_deployment(&self) -> &Deployment {
         &self.shared.deployment
     }
@@ -310,13 +314,14 @@ impl Connection {
         on_connected: impl Future<Output = ()>,
         traffic: &mut Traffic,
     ) -> Result<Bytes, Error> {
+        // Only the lengths of requests depend on the geometry.
         let catalog = self.get_deployment().get_catalog();
         let (path, max_body_bytes) = match request.get_header().kind {
             RequestKind::PageFetch => (PAGES_PATH, IndexRecord::get_response_length(self.get_deployment())),
             RequestKind::Fetch => (FETCH_PATH, FetchResponse::get_max_length(catalog) + FetchResponse::GRAM_SIZE_BYTES),
             RequestKind::Upload => (UPLOAD_PATH, ACK_BYTES),
         };
-        let parts = match (request.as_bytes(), Request::locate_shared_levels(catalog).start) {
+        let parts = match (request.as_bytes(), request.get_shared_levels().start) {
             (bytes, _) if options.omitted_bytes == 0 => vec![bytes.clone()],
             (bytes, offset) => vec![bytes.slice(..offset), bytes.slice(offset + options.omitted_bytes..)],
         };

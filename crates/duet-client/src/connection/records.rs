@@ -39,6 +39,7 @@ impl Connection {
         let read = self.get_directory(party).read(&path, order, MAX_VERSION_BYTES, |body| {
             let signed: SignedVersion = serde_json::from_slice(&body)?;
             let actual = signed.verify(self.get_deployment())?.version;
+            self.record_geometry(&signed)?;
             match version {
                 Some(expected) if actual != expected => {
                     Err(format!("got version {actual}, expected {expected}").into())

@@ -18,9 +18,8 @@ pub(super) struct Delivery<'a> {
 
 impl<'a> Delivery<'a> {
     /// `tree_holder` answered the fetch whose tree the upload extends.
-    pub(super) fn new(connection: &'a Connection, tree_holder: Option<Worker>) -> Self {
-        let levels = Request::locate_shared_levels(connection.get_deployment().get_catalog());
-        let cached_part = Mutex::new(tree_holder.map(|worker| (worker, levels.len())));
+    pub(super) fn new(connection: &'a Connection, request: Option<&Request>, tree_holder: Option<Worker>) -> Self {
+        let cached_part = Mutex::new(tree_holder.zip(request.map(|request| request.get_shared_levels().len())));
         Self { connection, busy_round: Mutex::default(), cached_part }
     }
 
@@ -42,7 +41,7 @@ impl<'a> Delivery<'a> {
             }
             *self.busy_round.lock() = options.busy_round.max(problem.open_round);
             if problem.has_upload {
-                let levels = Request::locate_shared_levels(self.connection.get_deployment().get_catalog());
+                let levels = request.get_shared_levels();
                 *self.cached_part.lock() = Some((worker.clone(), request.as_bytes().len() - levels.start));
             } else if problem.outcome == Outcome::Refused && cached_part.is_some() {
                 // Most refusals precede the body, and then the worker keeps what it had.

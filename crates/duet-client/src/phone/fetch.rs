@@ -9,6 +9,7 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::validation::{check_row_indices, validate_row_indices};
 use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
 use crate::{Error, ErrorCode, FetchedRows, SealedFetch, Worker};
 
@@ -30,10 +31,12 @@ impl Phone {
         &mut self,
         row_indices: &[u32],
     ) -> Result<(FetchedRows, FetchedTree), Error> {
+        validate_row_indices(row_indices.iter().copied())?;
         let (phone, token) = (&*self, self.get_token()?);
         let seal = || {
-            let row_indices = row_indices.to_vec();
+            let mut row_indices = row_indices.to_vec();
             phone.seal_fetch_key(None, move |catalog| {
+                row_indices.retain(|index| *index < catalog.row_count());
                 duet_dpf::generate_session(catalog, &row_indices, &mut create_secret_rng())
             })
         };
@@ -45,7 +48,9 @@ impl Phone {
         if fetched.version > min_version {
             self.raise_min_version(fetched.version).await?;
         }
-        self.fetched_rule = Some((fetched.version, self.get_rule(fetched.changed_parameters)));
+        self.fetched_parameters = Some((fetched.version, fetched.changed_parameters));
+        let row_count = self.connection.derive_geometry(fetched.changed_parameters).row_count;
+        check_row_indices(row_count, row_indices.iter().copied())?;
         Ok((fetched, FetchedTree::new(tree, worker)))
     }
 
@@ -74,6 +79,10 @@ impl Phone {
                     self.connection.expire_service();
                     Err(Error::ExpiredSealingKey { url: worker.get_url().into() })
                 }
+                Err(error) if error.get_code() == Some(ErrorCode::CatalogGrown) => {
+                    self.connection.expire_service();
+                    Err(error)
+                }
                 Err(error) => {
                     *reusable_fetch.lock() = Some((fetch, tree));
                     Err(error)
@@ -94,7 +103,7 @@ impl Phone {
         let send_at = Instant::now() + rand::random_range(min_delay..=2 * min_delay);
         let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
         let sealing = self.store.read(move |state| {
-            let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
+            let (deployment, rng) = (&*connection.get_current_deployment(), &mut create_secret_rng());
             let kind = if index_version.is_some() { RequestKind::PageFetch } else { RequestKind::Fetch };
             let (shares, decoder, tree) = generate_key(deployment.get_key_catalog(kind))?;
             let (request, mask_secret) = match index_version {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_model::{Recommendation, TrackCache};
-use duet_protocol::{Deployment, Digest, MutableParameters, Payload, Version};
+use duet_protocol::{Digest, MutableParameters, Payload, Version};
 use parking_lot::Mutex;
 
 use super::validation::{validate_ratings, validate_row_indices};
@@ -67,7 +67,7 @@ impl HomeScreen {
     ) -> Result<Vec<Rating>, Error> {
         let deployment = self.connection.get_deployment();
         let mut skipped_rows = validate_ratings(deployment, ratings)?;
-        skipped_rows.extend(collect_rows(deployment, excluded_rows)?);
+        skipped_rows.extend(collect_rows(excluded_rows)?);
         let cache = self.get_cache()?;
         let settings = deployment.get_parameters().apply_changes(cache.changed_parameters).learning;
         let (library, predictor) = (cache.tracks.select_library(ratings), cache.tracks.create_predictor(&settings));
@@ -84,9 +84,8 @@ impl HomeScreen {
         excluded_rows: &[u32],
         count: usize,
     ) -> Result<Vec<Recommendation>, Error> {
-        let deployment = self.connection.get_deployment();
-        validate_row_indices(deployment, [row].into_iter())?;
-        let excluded_rows = collect_rows(deployment, excluded_rows)?;
+        validate_row_indices([row].into_iter())?;
+        let excluded_rows = collect_rows(excluded_rows)?;
         Ok(self.get_cache()?.tracks.find_similar_tracks(row, |row| !excluded_rows.contains(&row), count))
     }
 
@@ -109,7 +108,7 @@ impl StoredCache {
     }
 }
 
-fn collect_rows(deployment: &Deployment, rows: &[u32]) -> Result<HashSet<u32>, Error> {
-    validate_row_indices(deployment, rows.iter().copied())?;
+fn collect_rows(rows: &[u32]) -> Result<HashSet<u32>, Error> {
+    validate_row_indices(rows.iter().copied())?;
     Ok(rows.iter().copied().collect())
 }

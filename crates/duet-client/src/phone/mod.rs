@@ -21,8 +21,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_model::Rule;
-use duet_protocol::{PublicKey, SealingKeys, SigningKey, Version, join_tokens};
+use duet_protocol::{MutableParameters, PublicKey, SealingKeys, SigningKey, Version, join_tokens};
 use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
@@ -80,8 +79,8 @@ pub struct Phone {
     budget: SendBudget,
     /// The base version of the last upload that this value put into the outbox, and the Unix time at which it began to prepare it.
     prepared_version: Option<(Version, Duration)>,
-    /// The version of the last fetch, and the rule in force at it.
-    fetched_rule: Option<(Version, Rule)>,
+    /// The version of the last fetch, and the changed parameters in force at it.
+    fetched_parameters: Option<(Version, Option<MutableParameters>)>,
     allows_any_update: bool,
 }
 
@@ -119,7 +118,7 @@ impl Phone {
             tree_holder: None,
             budget: SendBudget::new(sent_count),
             prepared_version: None,
-            fetched_rule: None,
+            fetched_parameters: None,
             allows_any_update: false,
         }
     }

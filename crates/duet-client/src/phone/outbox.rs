@@ -1,8 +1,10 @@
 //! The durable outbox. An upload is sealed once, stored before it is first sent, and resent until it has a verdict.
 
-use duet_dpf::{KeyShares, SessionTree};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use duet_dpf::{Catalog, KeyShares, SessionTree};
 use duet_model::{Participation, PendingUpdate};
-use duet_protocol::{Deployment, OutcomeQuery, Request, RequestKind, UploadId, Version};
+use duet_protocol::{Deployment, Geometry, OutcomeQuery, Request, UploadId, Version};
 use tokio::time::Instant;
 
 use super::budget::SendBudget;
@@ -34,7 +36,7 @@ pub(super) struct Draft {
 
 impl Draft {
     pub(super) fn new(
-        catalog: &duet_dpf::Catalog,
+        catalog: &Catalog,
         tree: Option<SessionTree>,
         mut rows: Vec<(u32, Row)>,
         pending: PendingUpdate,
@@ -55,7 +57,7 @@ impl Draft {
 
     /// Fails unless the shares, and their `sealed_public_share`, still add exactly the rows. After a memory error the
     /// operators' checksums would fail in those rows only, and thus show them.
-    fn verify_shares(&self, catalog: &duet_dpf::Catalog, sealed_public_share: &[u8]) -> Result<(), duet_dpf::Error> {
+    fn verify_shares(&self, catalog: &Catalog, sealed_public_share: &[u8]) -> Result<(), duet_dpf::Error> {
         if sealed_public_share != self.shares.public_share {
             return Err(duet_dpf::Error::DamagedKey);
         }
@@ -68,7 +70,7 @@ impl Phone {
     pub async fn get_outbox(&self) -> Result<Option<Request>, Error> {
         let connection = self.connection.clone();
         let decode = move |outbox: Outbox| {
-            Ok(Request::decode(connection.get_deployment(), RequestKind::Upload, outbox.request.0)?)
+            Ok(Request::decode_own_upload(&connection.get_current_deployment(), outbox.request.0)?)
         };
         self.store.read(|state| state.outbox.map(decode).transpose()).await
     }
@@ -90,7 +92,7 @@ impl Phone {
     pub(super) async fn deliver_outbox(&mut self) -> Result<Option<VerifiedAck>, Error> {
         // The time to load the state grows with the number of ratings, so it must not follow the wait.
         let connection = self.connection.clone();
-        let prepare = move |outbox| prepare_delivery(connection.get_deployment(), outbox);
+        let prepare = move |outbox| prepare_delivery(&connection.get_current_deployment(), outbox);
         let Some((query, request)) = &self.store.read(|state| state.outbox.map(prepare).transpose()).await? else {
             return Ok(None);
         };
@@ -98,12 +100,18 @@ impl Phone {
         self.get_token()?;
         self.assign_empty_count().await?;
         let (connection, token) = (&self.connection, self.get_token()?);
-        let delivery = &Delivery::new(connection, self.tree_holder.clone());
+        let delivery = &Delivery::new(connection, request.as_ref(), self.tree_holder.clone());
+        // No worker can decode an upload for a smaller catalog, but an earlier attempt may have listed it.
+        let is_outgrown = &AtomicBool::new(false);
         let send = |worker| async move {
-            match request {
-                Some(request) => delivery.send_upload(&worker, token, request).await,
-                None => connection.query_outcome(&worker, token, query).await,
+            if let Some(request) = request.as_ref().filter(|_| !is_outgrown.load(Ordering::Relaxed)) {
+                match delivery.send_upload(&worker, token, request).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::CatalogGrown) => connection.expire_service(),
+                    result => return result,
+                }
+                is_outgrown.store(true, Ordering::Relaxed);
             }
+            connection.query_outcome(&worker, token, query).await
         };
         let error = match self.retry_attempt(self.tree_holder.clone(), send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),
@@ -140,24 +148,26 @@ impl Phone {
         Ok(())
     }
 
+    /// `geometry` is that of `base_version`. If it is unknown, the upload has the latest one.
     pub(super) async fn fill_outbox(
         &mut self,
-        base_version: Version,
+        (base_version, geometry): (Version, Option<Geometry>),
         tree: FetchedTree,
-        create_draft: impl FnOnce(&Participation, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
+        create_draft: impl FnOnce(&Participation, &Catalog, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         self.draw_resume_time();
         // This time decides whether a request precedes the upload, so it must not include the work that depends on the ratings.
         let start_time = read_unix_time();
-        let (connection, device_key) = (self.connection.clone(), self.device_key.clone());
+        let geometry = geometry.unwrap_or(self.connection.get_current_deployment().get_geometry());
+        let (deployment, device_key) = (self.connection.derive_deployment(geometry)?, self.device_key.clone());
         let (tree, tree_holder) = tree.take_tree().unzip();
         let change = self.store.update(move |state| {
             if state.outbox.is_some() {
                 return Err(Error::OutboxFull);
             }
-            let draft = create_draft(&state.participation, tree)?;
-            let (deployment, rng) = (connection.get_deployment(), &mut create_secret_rng());
+            let draft = create_draft(&state.participation, deployment.get_catalog(), tree)?;
+            let (deployment, rng) = (&*deployment, &mut create_secret_rng());
             let request =
                 Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &draft.shares, rng)?;
             draft.verify_shares(deployment.get_catalog(), request.get_public_share())?;
@@ -184,7 +194,7 @@ impl Phone {
 /// still enter a round.
 fn prepare_delivery(deployment: &Deployment, outbox: Outbox) -> Result<(OutcomeQuery, Option<Request>), Error> {
     let query = outbox.get_query()?;
-    let request = Request::decode(deployment, RequestKind::Upload, outbox.request.0).ok();
+    let request = Request::decode_own_upload(deployment, outbox.request.0).ok();
     Ok((query, request.filter(|request| outbox.stale_unix_seconds.is_none() && request.verify_signature().is_ok())))
 }
 

@@ -1,14 +1,15 @@
 //! Sessions whose keys are generated in advance, so that a load generator does not spend its run on them. A real phone
 //! cannot do that, because its update depends on the fetched rows.
 
-use duet_dpf::{FetchDecoder, KeyShares};
+use duet_dpf::{Catalog, FetchDecoder, KeyShares};
 use duet_protocol::{Deployment, UploadId, Version};
 
 use super::{Phone, create_secret_rng};
-use crate::{Error, FetchedRows, Row, Worker};
+use crate::{Error, ErrorCode, FetchedRows, Row, Worker};
 
 /// The keys of one session's fetch and upload. They cannot be cloned, so no two sessions share them.
 pub struct SessionKeys {
+    row_count: u32,
     fetch_shares: KeyShares,
     decoder: FetchDecoder,
     update_shares: KeyShares,
@@ -30,24 +31,30 @@ impl SessionKeys {
         let (mut update_shares, _) = tree.generate_update(rows, rng)?;
         fetch_shares.public_share.shrink_to_fit();
         update_shares.public_share.shrink_to_fit();
-        Ok(Self { fetch_shares, decoder, update_shares })
+        Ok(Self { row_count: deployment.get_geometry().row_count, fetch_shares, decoder, update_shares })
     }
 }
 
 impl Phone {
     /// Does the same as [`Phone::fetch_rows`] with `keys`, but fails after a response that fails verification.
     pub async fn fetch_with_keys(&mut self, keys: SessionKeys) -> Result<(FetchedRows, UpdateKeys), Error> {
-        let SessionKeys { fetch_shares, decoder, update_shares } = keys;
-        let (fetch, ()) = &self.seal_fetch_key(None, move |_| Ok((fetch_shares, decoder, ()))).await?;
+        let SessionKeys { row_count, fetch_shares, decoder, update_shares } = keys;
+        let take_keys = move |catalog: &Catalog| match catalog.row_count() == row_count {
+            true => Ok((fetch_shares, decoder, ())),
+            false => Err(duet_dpf::Error::InvalidRowCount(row_count)),
+        };
+        let (fetch, ()) = &self.seal_fetch_key(None, take_keys).await?;
         let (connection, token) = (&self.connection, self.get_token()?);
         let send = |worker| async move {
             match connection.send_fetch(&worker, token, fetch).await {
                 Err(error @ Error::InvalidResponse { .. }) => Ok(Err(error)),
+                Err(error) if error.get_code() == Some(ErrorCode::CatalogGrown) => Ok(Err(error)),
                 result => result.map(|fetched| Ok((fetched, worker))),
             }
         };
         let (fetched, tree_holder) = self.retry_attempt(None, send).await??;
         let base_version = fetched.version;
+        self.fetched_parameters = Some((base_version, fetched.changed_parameters));
         self.raise_min_version(base_version).await?;
         Ok((fetched, UpdateKeys { shares: update_shares, base_version, tree_holder }))
     }

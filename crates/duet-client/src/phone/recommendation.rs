@@ -71,7 +71,7 @@ impl Phone {
         count: usize,
     ) -> Result<Vec<Rating>, Error> {
         self.check_candidate_count(candidates.len())?;
-        validate_row_indices(self.connection.get_deployment(), candidates.iter().copied())?;
+        validate_row_indices(candidates.iter().copied())?;
         let rated_rows = validate_ratings(self.connection.get_deployment(), ratings)?;
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let library = Library::select_ratings(
@@ -159,7 +159,7 @@ impl Phone {
     }
 
     fn get_fetch_size_bytes(&self) -> u64 {
-        Request::get_length(self.connection.get_deployment().get_catalog(), RequestKind::Fetch) as u64
+        Request::get_length(self.connection.get_current_deployment().get_catalog(), RequestKind::Fetch) as u64
     }
 }
 

@@ -8,7 +8,7 @@ use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
 use super::outbox::Draft;
-use super::validation::validate_ratings;
+use super::validation::{check_row_indices, validate_ratings};
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
 use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
@@ -109,7 +109,7 @@ impl Phone {
             wait_for_deadline(self.resume_at).await;
             self.check_deferral().await?;
             self.wait_for_publication().await?;
-            let input = self.fetch_selected_rows(selection, ratings).await?;
+            let input = self.fetch_selected_rows(selection, ratings, &mut rng).await?;
             self.assign_count(Some(input.version)).await?;
             trained_drop_count =
                 Some(input.dropped_row_count + self.prepare_upload(input, rng).await?.dropped_rows.len());
@@ -164,16 +164,20 @@ impl Phone {
         let selection = self.select_rows(ratings, rng).await?;
         wait_for_deadline(self.resume_at).await;
         self.wait_for_publication().await?;
-        self.fetch_selected_rows(selection, ratings).await
+        self.fetch_selected_rows(selection, ratings, rng).await
     }
 
     /// Returns the ratings and the cover rows of a session. It precedes every request of the session, so that no interval
-    /// between two of them includes it.
-    async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<RowSelection, Error> {
+    /// between two of them includes it. It also returns the number of rows from which the cover was drawn.
+    async fn select_rows(&self, ratings: &[Rating], rng: &mut ChaCha12Rng) -> Result<(RowSelection, u32), Error> {
         validate_ratings(self.connection.get_deployment(), ratings)?;
         let participation = self.store.read(|state| Ok(state.participation)).await?;
-        let parameters = self.connection.get_deployment().get_parameters();
-        Ok(select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng))
+        let deployment = self.connection.get_current_deployment();
+        let parameters = deployment.get_parameters();
+        Ok((
+            select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng),
+            parameters.catalog_rows,
+        ))
     }
 
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].
@@ -201,7 +205,8 @@ impl Phone {
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         validate_ratings(self.connection.get_deployment(), &ratings)?;
         self.record_lost_sessions(rated_row_indices).await?;
-        let upload = self.fill_outbox(version, tree, move |participation, tree| {
+        let geometry = connection.derive_geometry(changed_parameters);
+        let upload = self.fill_outbox((version, Some(geometry)), tree, move |participation, catalog, tree| {
             let min_version = participation.get_min_version();
             if version.0 < min_version {
                 let message = format!("the input is from version {version}, expected at least {min_version}");
@@ -220,18 +225,29 @@ impl Phone {
             };
             let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
             let update = train(&settings, participation, input, &mut rng);
-            Draft::new(deployment.get_catalog(), tree, update.rows, update.pending)
+            Draft::new(catalog, tree, update.rows, update.pending)
         });
         upload.await
     }
 
     async fn fetch_selected_rows(
         &mut self,
-        selection: RowSelection,
+        (mut selection, row_count): (RowSelection, u32),
         all_ratings: &[Rating],
+        rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
+        // The rows that service discovery shows to be new need cover too.
+        self.get_token()?;
+        self.get_sealing_keys().await?;
+        if self.connection.get_current_deployment().get_geometry().row_count != row_count {
+            self.draw_resume_time();
+            selection = self.select_rows(all_ratings, rng).await?.0;
+            wait_for_deadline(self.resume_at).await;
+        }
         let (fetched, tree) = self.fetch_rows_and_tree(&selection.list_row_indices()).await?;
         let FetchedRows { version, changed_parameters, gram, rows, .. } = fetched;
+        let row_count = self.connection.derive_geometry(changed_parameters).row_count;
+        check_row_indices(row_count, all_ratings.iter().map(|rating| rating.row))?;
         let dropped_row_count = rows.iter().filter(|row| row.is_none()).count();
         let FetchedSelection { ratings, rated_rows: rows, cover_rows } = selection.attach_rows(rows);
         let min_round_size =

@@ -1,8 +1,8 @@
 //! Updates that the app computes. The training rule has neither clipped them nor counted them as a session.
 
-use duet_dpf::{KeyShares, SessionTree};
+use duet_dpf::{Catalog, KeyShares, SessionTree};
 use duet_model::{PendingUpdate, Rule};
-use duet_protocol::{MutableParameters, Party, UploadId, Version};
+use duet_protocol::{Geometry, MutableParameters, Party, UploadId, Version};
 
 use super::outbox::Draft;
 use super::{FetchedTree, Phone, PreparedUpload, TrainingInput};
@@ -18,7 +18,7 @@ impl Phone {
         base_version: Version,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
-        self.prepare_supplied_rows(base_version, FetchedTree::default(), rows).await
+        self.prepare_supplied_rows(self.find_base(base_version), FetchedTree::default(), rows).await
     }
 
     /// Does the same as [`Phone::prepare_rows`] in fewer bytes. It fails unless the fetch of `input` requested all `rows`.
@@ -27,13 +27,17 @@ impl Phone {
         input: &TrainingInput,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
-        self.prepare_supplied_rows(input.version, input.tree.clone(), rows).await
+        let geometry = self.connection.derive_geometry(input.changed_parameters);
+        self.prepare_supplied_rows((input.version, Some(geometry)), input.tree.clone(), rows).await
     }
 
     /// Does the same as [`Phone::prepare_rows`], for a caller that generates its own update key.
     pub async fn prepare_shares(&mut self, base_version: Version, shares: KeyShares) -> Result<UploadId, Error> {
-        let create_draft = |_| Ok(Draft::from_shares(shares));
-        Ok(self.prepare_supplied_update(base_version, FetchedTree::default(), create_draft).await?.upload_id)
+        let create_draft = |_: &Catalog, _| Ok(Draft::from_shares(shares));
+        Ok(self
+            .prepare_supplied_update(self.find_base(base_version), FetchedTree::default(), create_draft)
+            .await?
+            .upload_id)
     }
 
     /// Lets [`Phone::prepare_rows`] and its siblings succeed under every rule. It is for tests and simulators, which need a
@@ -43,31 +47,36 @@ impl Phone {
         self.allows_any_update = true;
     }
 
-    pub(super) fn get_rule(&self, changed_parameters: Option<MutableParameters>) -> Rule {
+    /// Returns `version`, with its geometry if it is that of the last fetch.
+    fn find_base(&self, version: Version) -> (Version, Option<Geometry>) {
+        let fetched = self.fetched_parameters.filter(|(fetched_version, _)| *fetched_version == version);
+        (version, fetched.map(|(_, parameters)| self.connection.derive_geometry(parameters)))
+    }
+
+    fn get_rule(&self, changed_parameters: Option<MutableParameters>) -> Rule {
         self.connection.get_deployment().get_parameters().apply_changes(changed_parameters).learning.rule
     }
 
     async fn prepare_supplied_rows(
         &mut self,
-        base_version: Version,
+        base: (Version, Option<Geometry>),
         tree: FetchedTree,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
-        let catalog = self.connection.get_deployment().get_catalog().clone();
-        let create_draft = move |tree| Draft::new(&catalog, tree, rows, PendingUpdate::default());
-        self.prepare_supplied_update(base_version, tree, create_draft).await
+        let create_draft = move |catalog: &Catalog, tree| Draft::new(catalog, tree, rows, PendingUpdate::default());
+        self.prepare_supplied_update(base, tree, create_draft).await
     }
 
     async fn prepare_supplied_update(
         &mut self,
-        base_version: Version,
+        base: (Version, Option<Geometry>),
         tree: FetchedTree,
-        create_draft: impl FnOnce(Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
+        create_draft: impl FnOnce(&Catalog, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         if !self.allows_any_update {
-            self.check_supplied_update(base_version).await?;
+            self.check_supplied_update(base.0).await?;
         }
-        self.fill_outbox(base_version, tree, |_, tree| create_draft(tree)).await
+        self.fill_outbox(base, tree, |_, catalog, tree| create_draft(catalog, tree)).await
     }
 
     async fn check_supplied_update(&self, base_version: Version) -> Result<(), Error> {
@@ -75,8 +84,8 @@ impl Phone {
             let message = "an app-supplied update is not allowed in the differential-privacy mode: call run_session";
             return Err(Error::InvalidArgument(message.into()));
         }
-        let rule = match self.fetched_rule {
-            Some((version, rule)) if version == base_version => rule,
+        let rule = match self.fetched_parameters {
+            Some((version, parameters)) if version == base_version => self.get_rule(parameters),
             // A change of the rule expires every earlier base version, so only the latest rule can apply to the upload.
             _ => {
                 let latest = self.retry_attempt(None, |_| self.connection.get_version(Party::Leader, None)).await?;

@@ -8,7 +8,7 @@ use crate::{Error, Rating};
 
 /// Returns the rated rows.
 pub(super) fn validate_ratings(deployment: &Deployment, ratings: &[Rating]) -> Result<HashSet<u32>, Error> {
-    validate_row_indices(deployment, ratings.iter().map(|rating| rating.row))?;
+    validate_row_indices(ratings.iter().map(|rating| rating.row))?;
     let settings = &deployment.get_parameters().learning;
     if ratings.iter().any(|rating| !settings.is_valid_rating(rating.value)) {
         return Err(Error::InvalidArgument(format!(
@@ -23,11 +23,13 @@ pub(super) fn validate_ratings(deployment: &Deployment, ratings: &[Rating]) -> R
     Ok(rated_rows)
 }
 
-pub(super) fn validate_row_indices(
-    deployment: &Deployment,
-    mut row_indices: impl Iterator<Item = u32>,
-) -> Result<(), Error> {
-    let row_count = deployment.get_catalog().row_count();
+/// Fails for an index that no catalog has. The catalog may have grown, and a leader could hide that to learn which phones have
+/// new rows. So only a verified fetch shows that a lower index is out of range.
+pub(super) fn validate_row_indices(row_indices: impl Iterator<Item = u32>) -> Result<(), Error> {
+    check_row_indices(duet_dpf::MAX_CATALOG_ROWS, row_indices)
+}
+
+pub(super) fn check_row_indices(row_count: u32, mut row_indices: impl Iterator<Item = u32>) -> Result<(), Error> {
     if row_indices.any(|index| index >= row_count) {
         return Err(duet_dpf::Error::RowOutOfRange { row_count }.into());
     }

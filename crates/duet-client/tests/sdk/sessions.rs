@@ -267,14 +267,14 @@ async fn invalid_arguments_are_refused_before_any_request() {
         dropped_row_count: 0,
     };
     let errors = [
-        (phone.run_session(&[rate(CATALOG_ROWS, 3.0)]).await.err(), "not below row_count=1000"),
+        (phone.run_session(&[rate(duet_dpf::MAX_CATALOG_ROWS, 3.0)]).await.err(), "not below row_count=67108864"),
         (phone.run_session(&[rate(1, f32::NAN)]).await.err(), "not finite"),
         (phone.run_session(&[rate(1, 0.99)]).await.err(), "not between min_rating=1 and max_rating=5"),
         (phone.recommend(&[rate(1, 7321.0)], &[2], 1).await.err(), "not between min_rating=1 and max_rating=5"),
         (phone.prepare_upload(create_input(vec![rate(1, 7321.0)]), create_rng()).await.err(), "max_rating=5"),
         (phone.prepare_upload(create_input(vec![rate(1, 2.0); 2]), create_rng()).await.err(), "the same row index"),
         (phone.run_session(&[rate(1, 2.0), rate(1, 3.0)]).await.err(), "the same row index"),
-        (phone.recommend(&[], &[CATALOG_ROWS], 1).await.err(), "not below row_count=1000"),
+        (phone.recommend(&[], &[duet_dpf::MAX_CATALOG_ROWS], 1).await.err(), "not below row_count=67108864"),
         (phone.recommend(&[], &vec![0; MAX_CANDIDATE_COUNT + 1], 1).await.err(), "30001 candidates, expected at most"),
         (phone.fetch_rows(&[0; 301]).await.err(), "at most 300 rows"),
     ];
@@ -286,6 +286,23 @@ async fn invalid_arguments_are_refused_before_any_request() {
     let mut phone = Phone::open(cluster.connect(), MemoryStorage::default(), create_phone_options()).unwrap();
     assert!(phone.run_session(&[]).await.unwrap_err().requires_new_token());
     assert!(cluster.lock().requests.is_empty());
+}
+
+/// The leader may be hiding a growth, to learn from a missing fetch that the phone has a new row.
+#[tokio::test]
+async fn a_row_beyond_the_catalog_is_refused_after_a_fetch_and_before_any_upload() {
+    let cluster = MockCluster::start(1);
+    let (mut phone, _) = cluster.create_phone();
+    let errors = [
+        phone.run_session(&[Rating { row: CATALOG_ROWS, value: 3.0 }]).await.err(),
+        phone.fetch_rows(&[1, CATALOG_ROWS]).await.err(),
+        phone.recommend(&[], &[CATALOG_ROWS], 1).await.err(),
+    ];
+    for error in errors.map(Option::unwrap) {
+        assert!(!error.is_transient() && error.to_string().contains("not below row_count=1000"), "{error}");
+    }
+    let kinds = Vec::from_iter(cluster.lock().requests.iter().map(|request| request.get_header().kind));
+    assert_eq!(kinds, [duet_protocol::RequestKind::Fetch; 4]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

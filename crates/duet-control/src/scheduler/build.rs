@@ -15,11 +15,12 @@ use duet_ledger::{BlobId, Chain, Manifest};
 use duet_model::{GramSums, Rule};
 use duet_protocol::{UpdateOrigin, Version};
 
+use super::growth::grow_bases;
 use super::leases::{SLACK, Work, count_late_workers};
 use super::membership::Membership;
 use super::storage::Storage;
 use crate::aggregation::Verification;
-use crate::{BaseShard, ShardBuild, Task, WorkerId};
+use crate::{BaseShard, GrowthInputs, ShardBuild, Task, WorkerId};
 
 /// The least time between two attempts at one shard.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -33,6 +34,8 @@ pub(super) struct Build {
     attempts: BTreeMap<u32, (u32, Duration)>,
     /// The inputs of each shard, once the round is sealed. Version 0 has none.
     bases: Vec<BaseShard>,
+    /// In the round of a growth, the inputs of the shards whose rows change.
+    growth_inputs: BTreeMap<u32, Arc<GrowthInputs>>,
     builders: BTreeMap<ShardBuild, BTreeSet<WorkerId>>,
     /// The builds that rest only on a [`Verification::Correction`], or `None` once such builds do not count.
     corrected_builds: Option<BTreeSet<ShardBuild>>,
@@ -46,6 +49,7 @@ impl Build {
             version,
             attempts: BTreeMap::new(),
             bases: Vec::new(),
+            growth_inputs: BTreeMap::new(),
             builders: BTreeMap::new(),
             corrected_builds: Some(BTreeSet::new()),
             peer_builds: BTreeSet::new(),
@@ -70,6 +74,7 @@ impl Build {
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
         let replacement = chain.get_replacement();
         let create_base = |(index, &hash): (u32, _)| BaseShard {
+            catalog_rows: parameters.catalog_rows,
             hash,
             serving_hash: manifest
                 .serving_shards
@@ -90,6 +95,7 @@ impl Build {
             }),
         };
         self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
+        self.growth_inputs = grow_bases(&mut self.bases, parameters.get_geometry(), chain.get_next_geometry());
     }
 
     pub(super) fn record_build(&mut self, build: ShardBuild, verification: Verification, worker: WorkerId) {
@@ -148,7 +154,7 @@ impl Build {
     /// Returns the shards that lack a build which could be published.
     pub(super) fn list_unbuilt_shards(&self, chain: &Chain, storage: &Storage) -> BTreeSet<u32> {
         let builds = self.choose_builds(storage, |_| true);
-        let shard_count = chain.get_deployment().get_parameters().get_shard_count();
+        let shard_count = chain.get_next_geometry().get_shard_count();
         (0..shard_count).filter(|index| !builds.contains_key(index)).collect()
     }
 
@@ -196,8 +202,7 @@ impl Build {
         let expired =
             membership.leases.list_expired(now, Work::Build, |_, wait| wait.unwrap_or(SLACK).max(pass_duration));
         // An idle worker takes at most as many repetitions as it has had shards.
-        let (directory, shard_count) =
-            (membership.directory.clone(), chain.get_deployment().get_parameters().get_shard_count());
+        let (directory, shard_count) = (membership.directory.clone(), chain.get_next_geometry().get_shard_count());
         let idle_workers = membership.list_active_ids().into_iter().filter(|id| !holders.contains(id));
         let slot_count = shard_count.div_ceil(directory.members.len().max(1) as u32);
         let mut free_slots = BTreeMap::from_iter(idle_workers.map(|id| (id, slot_count)));
@@ -222,7 +227,10 @@ impl Build {
             self.attempts.insert(index, (attempt + 1, now));
             membership.leases.record_misses(&expired, workers);
             if let Some(worker) = membership.workers.get_mut(&owner) {
-                worker.start_task(self.create_task(index));
+                match self.growth_inputs.get(&index) {
+                    Some(inputs) => worker.start_growth(self.create_task(index), inputs.clone()),
+                    None => worker.start_task(self.create_task(index)),
+                }
             }
         }
     }
@@ -243,7 +251,7 @@ impl Build {
         if self.version != chain.get_next_version() {
             return None;
         }
-        let shard_count = chain.get_deployment().get_parameters().get_shard_count() as usize;
+        let shard_count = chain.get_next_geometry().get_shard_count() as usize;
         if let Some(round) = self.version.get_source_round() {
             is_stored(&BlobId::List { round, hash: chain.get_sealed_round(round)?.summary.hash }).then_some(())?;
         }

@@ -108,6 +108,11 @@ impl Worker {
         self.send_now(WorkerCommand::Run(task));
     }
 
+    pub(super) fn start_growth(&mut self, task: Task, inputs: Arc<crate::GrowthInputs>) {
+        self.tasks.insert(task);
+        self.send_now(WorkerCommand::Grow(task, inputs));
+    }
+
     pub(super) fn has_due_commands(&self, now: Duration, batch_interval: Duration) -> bool {
         let has_commands = !self.commands.is_empty() || !self.garbage.is_empty();
         has_commands && (self.has_urgent_command || now >= self.delivery_time + batch_interval)

@@ -10,6 +10,7 @@ mod broadcast;
 mod build;
 mod claims;
 mod evaluation;
+mod growth;
 mod late_workers;
 mod leases;
 mod losses;

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use duet_protocol::{Digest, FileGroup, IndexSet, ListSummary, Loss, Parameters, Round, UpdateOrigin, Version};
+use duet_protocol::{
+    Digest, FileGroup, Geometry, IndexSet, ListSummary, Loss, Parameters, Round, UpdateOrigin, Version,
+};
 
 use super::round_size::compute_min_round_size;
 use super::summary::{Summary, extend_round_hash};
@@ -112,7 +114,9 @@ impl Chain {
     fn may_lose_files(&self, group: FileGroup, indices: &IndexSet) -> bool {
         let (parameters, next_version) = (self.deployment.get_parameters(), self.get_next_version());
         let oldest_listed_round = self.state.summary.get_oldest_listed_round(parameters.max_staleness);
-        let shard_count = u64::from(parameters.get_shard_count());
+        // An earlier version can have more shards than the latest.
+        let has_grown = self.get_geometry() != parameters.get_geometry();
+        let shard_count = u64::from(if has_grown { Geometry::MAX_SHARD_COUNT } else { parameters.get_shard_count() });
         let end_index = match group {
             FileGroup::Shards(version)
             | FileGroup::ServingShards(version)

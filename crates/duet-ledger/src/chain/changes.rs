@@ -130,6 +130,22 @@ impl Chain {
         Ok(())
     }
 
+    /// Checks that `change` keeps the agreed geometry or has more rows, and that a growth does not join a restore, whose
+    /// parts are cut for the earlier shards.
+    fn check_geometry(&self, change: &CosignedChange) -> Result<(), LedgerError> {
+        let CosignedChange::SetParameters(parameters) = change else { return Ok(()) };
+        let get_geometry = |changed| self.deployment.get_parameters().apply_changes(changed).get_geometry();
+        let agreed = get_geometry(self.get_waiting_parameters().or(self.state.summary.extension.changes.parameters));
+        let requested = get_geometry(Some(*parameters));
+        let has_restore = self.get_scheduled_change().is_some_and(|change| change.approval.get_update().is_some());
+        match requested == agreed {
+            true => Ok(()),
+            false if requested.row_count <= agreed.row_count => Err(LedgerError::NoGrowth { agreed, requested }),
+            false if has_restore => Err(LedgerError::GrowthDuringRestore),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the number of agreed changes, which is the sequence number of the next.
     pub fn get_change_count(&self) -> u64 {
         self.state.summary.extension.changes.count
@@ -185,6 +201,7 @@ impl Chain {
         };
         self.is_next_approval(approval)
             && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
+            && self.check_geometry(&approval.change).is_ok()
             && (self.get_retention_policy().is_some() || approval.change.find_retention_options().is_none())
             && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
             && endorsement.value.approval_hash == approval.compute_hash()
@@ -208,7 +225,7 @@ impl Chain {
     pub fn check_change(&self, change: &CosignedChange) -> Result<(), LedgerError> {
         match change {
             CosignedChange::Abandon(abandonment) => self.check_abandonment(abandonment),
-            _ => self.check_max_round_size(change),
+            _ => self.check_geometry(change).and_then(|()| self.check_max_round_size(change)),
         }
     }
 

@@ -190,7 +190,7 @@ impl Chain {
     pub fn derive_next_record(&self, manifest: &Manifest) -> Option<VersionRecord> {
         let parameters = self.deployment.get_parameters();
         let model_hash = manifest.compute_model_hash();
-        let shard_count = parameters.get_shard_count() as usize;
+        let shard_count = self.get_next_geometry().get_shard_count() as usize;
         if manifest.shards.len() != shard_count || ![0, shard_count].contains(&manifest.serving_shards.len()) {
             return None;
         }

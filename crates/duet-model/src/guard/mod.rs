@@ -8,6 +8,7 @@
 mod checked_rows;
 mod raters;
 mod round;
+mod splice;
 mod state;
 mod sum_limits;
 mod traffic;

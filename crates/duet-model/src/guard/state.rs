@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::checked_rows::{CheckPeriod, CheckedRows};
 use super::raters::RaterHistory;
+use super::splice::Splice;
 use super::traffic::Traffic;
 use super::volume::Volume;
 use crate::{Mark, Row};
@@ -93,6 +95,20 @@ impl GuardState {
     /// has none if its first version is 0, or was built by 0.4.0 or under an app's own rule.
     pub fn get_checked_rows(&self, period: CheckPeriod) -> &[u32] {
         self.checked_rows.0.get(&period).map_or(&[], Vec::as_slice)
+    }
+
+    /// Appends the rows `indices` of `source` to this state, which covers `row_count` rows. Rows beyond the last appended
+    /// one have no history.
+    pub fn append_rows(&mut self, row_count: u32, source: &Self, indices: Range<u32>) {
+        let splice = Splice { indices, row_count };
+        for (&period, rows) in &source.checked_rows.0 {
+            let rows = rows.iter().filter_map(|&index| splice.map_index(index));
+            self.checked_rows.0.entry(period).or_default().extend(rows);
+        }
+        self.traffic.append_rows(&source.traffic, &splice);
+        splice.append_values(&mut self.rater_histories, &source.rater_histories);
+        self.period_round_count = self.period_round_count.max(source.period_round_count);
+        splice.append_entries(&mut self.reversal_marks, &source.reversal_marks);
     }
 
     /// Records that the operators have replaced every lane of the row `index` in `round`, its counts included.

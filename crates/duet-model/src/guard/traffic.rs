@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::splice::Splice;
 use super::volume::{RoundSize, Volume};
 use crate::ConfirmedRate;
 
@@ -54,6 +55,14 @@ struct Surge {
 impl Traffic {
     pub fn from_peaks(peaks: Vec<Volume>) -> Self {
         Self { peaks, ..Self::default() }
+    }
+
+    pub fn append_rows(&mut self, source: &Self, splice: &Splice) {
+        self.round_size = self.round_size.max(source.round_size);
+        self.has_round_shrunk |= source.has_round_shrunk;
+        splice.append_values(&mut self.peaks, &source.peaks);
+        splice.append_entries(&mut self.discounts, &source.discounts);
+        splice.append_entries(&mut self.restore_rounds, &source.restore_rounds);
     }
 
     pub fn start_round(&mut self, upload_count: u64, row_count: usize) {

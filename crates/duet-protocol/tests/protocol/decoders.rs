@@ -121,6 +121,7 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
         sealing_keys: fixture.sealing_keys,
         endpoints: vec![Endpoint { url: "https://worker.example".into(), weight: 1 }],
         out_of_service_urls: vec!["https://cordoned.example".into()],
+        grown_version: None,
         max_age_seconds: 1,
     });
 }

@@ -1,12 +1,13 @@
 //! An administrator's calls for co-signed changes and operator updates.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_dpf::Row;
 use duet_ledger::{Approval, BlobId, CosignedChange};
 use duet_model::Rescaling;
-use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, hash_bytes};
+use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, VersionRecord, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
@@ -79,7 +80,7 @@ impl Admin {
         ensure!(record.changes.lists_updates(&updates), "the operator updates of version {version} are not retained");
         let mut result = Vec::new();
         for update in updates {
-            let parts = self.download_parts(&update).await?;
+            let parts = self.download_parts(&update, &record).await?;
             result.push((update, parts));
         }
         Ok(result)
@@ -101,24 +102,25 @@ impl Admin {
 
     /// Like [`Admin::download_model`], but without the changes that the guard has marked in `version`.
     pub async fn download_corrected_model(&self, version: Version) -> Result<Vec<Row>> {
-        let manifest = self.get_manifest(version).await?;
-        let mut rows = self.download_shards(version, &manifest).await?;
+        let (record, manifest) = self.get_model(version).await?;
+        let mut rows = self.download_shards(&record, &manifest).await?;
         if let Some(reversal) = manifest.get_reversal(version) {
-            for part in self.download_parts(&reversal).await? {
+            for part in self.download_parts(&reversal, &record).await? {
                 part.apply_to(reversal.origin, 0, &mut rows);
             }
         }
         Ok(rows)
     }
 
-    async fn download_parts(&self, update: &OperatorUpdate) -> Result<Vec<UpdatePart>> {
-        let parts = BlobId::list_update_parts(update).zip(update.parts.keys());
-        let downloads: Vec<_> = parts.map(|(id, &index)| self.download_part(id, index)).collect();
+    /// Returns the parts of `update`, whose rows are in the version of `record`.
+    async fn download_parts(&self, update: &OperatorUpdate, record: &VersionRecord) -> Result<Vec<UpdatePart>> {
+        let row_count = record.get_geometry(&self.deployment).row_count;
+        let downloads: Vec<_> =
+            BlobId::list_update_parts(update).map(|id| self.download_part(id, 0..row_count)).collect();
         stream::iter(downloads).buffered(TRANSFER_CONCURRENCY).try_collect().await
     }
 
-    pub(super) async fn download_part(&self, id: BlobId, shard_index: u32) -> Result<UpdatePart> {
-        let shard_rows = self.deployment.get_parameters().get_shard_rows(shard_index);
-        UpdatePart::decode(&self.download_blob(id).await?, shard_rows).with_context(|| format!("{id:?} is invalid"))
+    pub(super) async fn download_part(&self, id: BlobId, rows: Range<u32>) -> Result<UpdatePart> {
+        UpdatePart::decode(&self.download_blob(id).await?, rows).with_context(|| format!("{id:?} is invalid"))
     }
 }

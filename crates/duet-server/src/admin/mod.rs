@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Change, Manifest, RetainedModel};
 use duet_protocol::{
-    Deployment, Party, Payload, Round, SignedVersion, UploadId, Version, VersionRecord, decode_list, hash_bytes,
+    Deployment, Geometry, Party, Payload, Round, SignedVersion, UploadId, Version, VersionRecord, decode_list,
+    hash_bytes,
 };
 use duet_transport::{Client, Side};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -150,7 +151,8 @@ impl Admin {
 
     /// Returns the rows of a published version from this operator's workers, verified against its record.
     pub async fn download_model(&self, version: Version) -> Result<Vec<Row>> {
-        self.download_shards(version, &*self.get_manifest(version).await?).await
+        let (record, manifest) = self.get_model(version).await?;
+        self.download_shards(&record, &manifest).await
     }
 
     /// Returns the verified record of a version whose model is retained, even if its list no longer is.
@@ -158,8 +160,9 @@ impl Admin {
         Ok(self.get_model(version).await?.0)
     }
 
-    async fn get_manifest(&self, version: Version) -> Result<Arc<Manifest>> {
-        Ok(self.get_model(version).await?.1)
+    /// Returns the same client, which cuts the parts of operator updates for the shards of `geometry`.
+    pub fn with_geometry(&self, geometry: Geometry) -> Result<Self> {
+        Ok(Self { deployment: self.deployment.with_geometry(geometry)?, ..self.clone() })
     }
 
     async fn get_model(&self, version: Version) -> Result<(VersionRecord, Arc<Manifest>)> {
@@ -176,11 +179,11 @@ impl Admin {
         Ok((model.get_record().clone(), model.verify_manifest(&self.deployment)?.clone()))
     }
 
-    async fn download_shards(&self, version: Version, manifest: &Manifest) -> Result<Vec<Row>> {
-        let mut rows: Vec<Row> = bytemuck::zeroed_vec(self.deployment.get_parameters().catalog_rows as usize);
+    async fn download_shards(&self, record: &VersionRecord, manifest: &Manifest) -> Result<Vec<Row>> {
+        let mut rows: Vec<Row> = bytemuck::zeroed_vec(record.get_geometry(&self.deployment).row_count as usize);
         let mut remainder: &mut [u8] = bytemuck::cast_slice_mut(&mut rows);
         let downloads: Vec<_> =
-            BlobId::list_shards(version, &manifest.shards).map(|id| self.download_blob(id)).collect();
+            BlobId::list_shards(record.version, &manifest.shards).map(|id| self.download_blob(id)).collect();
         let mut shards = stream::iter(downloads).buffered(TRANSFER_CONCURRENCY);
         while let Some(shard) = shards.try_next().await? {
             remainder.split_off_mut(..shard.len()).context("the shards exceed the catalog")?.copy_from_slice(&shard);
@@ -202,7 +205,7 @@ impl Admin {
 
     /// Gives this operator's workers the version 0 that the deployment's `initial_model_hash` names.
     pub async fn import_model(&self, rows: &[Row]) -> Result<()> {
-        let parameters = self.deployment.get_parameters();
+        let parameters = self.deployment.get_first_parameters();
         let expected_hash = parameters.initial_model_hash.context("the deployment has no initial_model_hash")?;
         let shards = split_shards(parameters, rows)?;
         let manifest: Vec<_> = shards.iter().map(|shard| hash_bytes(shard)).collect();

@@ -124,6 +124,7 @@ fn get_broadcast_address(command: &WorkerCommand) -> Option<(std::mem::Discrimin
         WorkerCommand::Aggregate(_)
         | WorkerCommand::RecordRelease(_)
         | WorkerCommand::Run(_)
+        | WorkerCommand::Grow(..)
         | WorkerCommand::DiscardWork
         | WorkerCommand::SetCordonPeriod(_)
         | WorkerCommand::RequireMemory(_)

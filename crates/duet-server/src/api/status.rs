@@ -25,6 +25,8 @@ pub struct LedgerStatus {
     pub epoch: u64,
     /// The latest published version.
     pub published_version: Option<Version>,
+    /// The catalog of that version.
+    pub geometry: duet_protocol::Geometry,
     /// The number of uploads in the latest published round.
     pub published_upload_count: u32,
     /// The round that takes uploads.

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use duet_control::{TIMING, WithdrawalError, memory};
+use duet_control::{DiskReserve, TIMING, WithdrawalError, memory};
 use duet_ledger::{Approval, Command, CosignedChange};
 use duet_transport::{Router, Side};
 use futures::StreamExt;
@@ -94,6 +94,7 @@ impl PrimaryState {
         tracing::info!(change = %approval.change, hash = %approval.compute_hash(), "an administrator approves a change");
         self.scheduler.wait_for_registrations().await;
         self.check_worker_memory(&approval.change)?;
+        self.check_worker_disks(&approval.change)?;
         self.check_losses(&approval).await?;
         {
             let mut cosigner = self.cosigner.lock();
@@ -130,6 +131,17 @@ impl PrimaryState {
             }
         }
         Ok(())
+    }
+
+    /// Fails if `change` grows the catalog beyond what a worker's disk can take.
+    fn check_worker_disks(&self, change: &CosignedChange) -> Result<()> {
+        let CosignedChange::SetParameters(parameters) = change else { return Ok(()) };
+        let current_count = self.coordinator.read_chain(|chain| chain.get_parameters().catalog_rows);
+        let Some(row_count) = parameters.options.grown_catalog_rows.filter(|count| *count > current_count) else {
+            return Ok(());
+        };
+        let (workers, copy_count) = (self.scheduler.lock().list_workers(), self.coordinator.policy.copy_count);
+        DiskReserve::find_shortage(&workers, row_count, copy_count).map_or(Ok(()), |shortage| bail!(shortage))
     }
 
     /// Returns once a majority has this primary's value, and no later primary can have read their earlier ones. The error

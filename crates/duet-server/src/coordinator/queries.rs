@@ -185,6 +185,7 @@ impl PrimaryState {
                 height: chain.get_height(),
                 epoch: chain.get_epoch(),
                 published_version: latest_record.map(|record| record.version),
+                geometry: chain.get_geometry(),
                 published_upload_count: latest_record.map_or(0, |record| record.list.upload_count),
                 open_round: chain.get_open_round(),
                 open_upload_count: chain.get_open_upload_count(),

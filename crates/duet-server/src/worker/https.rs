@@ -365,8 +365,17 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
         endpoints,
         out_of_service_urls,
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
+        grown_version: find_grown_version(&api),
         pacing: if skip_pacing { Pacer::WITHOUT_DEFERRAL } else { api.pacer.advise_phone() },
     }))
+}
+
+/// Returns the latest version in its shortest form, unless it has the geometry of the deployment file.
+fn find_grown_version(api: &PhoneApi) -> Option<SignedVersion> {
+    let deployment = &api.identity.deployment;
+    (deployment.get_geometry_id() != deployment.get_id()).then_some(())?;
+    let SignedVersion { record, header } = api.tables.get_announced_version()?;
+    Some(SignedVersion { record: record.fold_for_fetch(), header })
 }
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {

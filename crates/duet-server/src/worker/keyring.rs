@@ -89,6 +89,15 @@ impl Keyring {
         }
     }
 
+    /// Returns a keyring with the same keys, which decodes the requests of the geometry of `identity`.
+    pub(super) fn with_identity(&self, identity: Arc<Identity>) -> Self {
+        let keyring =
+            Self::new(identity, self.compute.clone(), self.uplink.clone(), self.clock.clone(), self.view.clone());
+        keyring.secrets.lock().clone_from(&self.secrets.lock());
+        keyring.opening_keys.lock().clone_from(&self.opening_keys.lock());
+        keyring
+    }
+
     pub(super) fn set_secrets(&self, secrets: WorkerSecrets) {
         *self.secrets.lock() = Some(secrets);
     }

@@ -12,7 +12,8 @@
 //! | `network` | Calls other workers |
 //! | `health` | Tests this worker's disk, process and reachability |
 //!
-//! Phones' requests arrive in `https`, and the primary's commands in `session`.
+//! Phones' requests arrive in `https`, and the primary's commands in `session`. `pipeline` replaces the first four when the
+//! catalog grows.
 
 mod admission;
 mod aggregation;
@@ -35,6 +36,7 @@ mod model_record;
 mod network;
 mod operator_updates;
 mod pacing;
+mod pipeline;
 mod problem;
 mod record_pages;
 mod release_log;
@@ -52,30 +54,24 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_control::{DiskReserve, WorkerId, WorkerInfo};
 use duet_dpf::{Backend, Evaluator};
-use duet_protocol::{Deployment, Party};
+use duet_protocol::{Deployment, Geometry, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
 
 use self::admission::AdmissionControl;
-use self::aggregation::Aggregator;
 use self::compute::Compute;
 use self::endpoints::EndpointMonitor;
 pub use self::events::EventQueue;
-use self::fetch::{Fetcher, ServingTables, TableLoader, VersionResolver};
 use self::health::SelfTest;
-use self::https::PhoneApi;
-use self::index::IndexService;
-use self::ingest::Ingest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
 use self::limits::{Limits, create_memory_error};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
-use self::pacing::PhonePacer;
+use self::pipeline::Pipeline;
 use self::record_pages::PageStore;
 use self::release_log::ReleaseLog;
-use self::session::PrimarySession;
 use self::storage::Storage;
 use self::storage::disk::{Disk, FileSystemDisk};
 use self::storage::store::{BlobStore, DiskLimits};
@@ -161,7 +157,8 @@ fn find_socket_address(address: &str, listen: SocketAddr, coordinators: &[String
     Some(SocketAddr::new(ip, listen.port()).to_string())
 }
 
-/// What does not change while a worker runs.
+/// What does not change while a worker runs, except for the geometry of `deployment`.
+#[derive(Clone)]
 pub(crate) struct Identity {
     party: Party,
     id: WorkerId,
@@ -178,6 +175,7 @@ pub(crate) struct Identity {
 }
 
 /// The small components, from which each large one takes those that it uses when it is constructed.
+#[derive(Clone)]
 pub(crate) struct Shared {
     identity: Arc<Identity>,
     evaluator: Arc<Evaluator>,
@@ -272,6 +270,19 @@ impl Shared {
         }
     }
 
+    /// Returns the same components, except for those that depend on the geometry.
+    fn with_geometry(&self, geometry: Geometry) -> Result<Self> {
+        let deployment = self.identity.deployment.with_geometry(geometry)?;
+        let evaluator = Arc::new(Evaluator::new(deployment.get_catalog().clone(), self.evaluator.backend()));
+        let identity = Arc::new(Identity { deployment, ..(*self.identity).clone() });
+        Ok(Self {
+            keyring: Arc::new(self.keyring.with_identity(identity.clone())),
+            evaluator,
+            identity,
+            ..self.clone()
+        })
+    }
+
     fn open_store(&self, disk: Box<dyn Disk>, max_bytes: Option<u64>) -> Result<BlobStore> {
         let reserve = DiskReserve::compute(self.identity.deployment.get_parameters().catalog_rows, 1, 1);
         let (limits, corrupt_blobs) = (DiskLimits { max_bytes, reserve }, self.metrics.corrupt_blobs.clone());
@@ -284,33 +295,11 @@ impl Worker {
     fn start(shared: &Shared, store: BlobStore) -> Self {
         let network = shared.network.clone();
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
-        let tables = Arc::new(ServingTables::new(shared));
-        let loader = Arc::new(TableLoader::new(shared, network.clone(), storage.clone(), tables.clone()));
-        let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
-        let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), &aggregator));
-        let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
-        let index = Arc::new(IndexService::new(shared, tables.clone()));
-        let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
-        let pacer = Arc::new(PhonePacer::new(shared));
-        let session = PrimarySession::new(
-            shared,
-            network.clone(),
-            storage.clone(),
-            tables.clone(),
-            aggregator.clone(),
-            pacer.clone(),
-        );
-        let api = PhoneApi::new(
-            shared,
-            storage.clone(),
-            tables.clone(),
-            ingest.clone(),
-            fetcher.clone(),
-            index.clone(),
-            pacer,
-        );
         let page_store = Arc::new(PageStore::new(shared, storage.store.clone()));
         let model_recorder = Arc::<ModelRecorder>::default();
+        let pipeline = Pipeline::new(shared, storage.clone(), model_recorder.clone());
+        let components = pipeline.start_components(None);
+        let https_router = pipeline.create_https_router();
         let forwarder = shared.uplink.forwarder.clone();
         let rpc_router =
             route(&forwarder, |forwarder, Forward { call }| async move { Ok(forwarder.forward(call).await) })
@@ -322,12 +311,7 @@ impl Worker {
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(page_store.create_router())
-                .merge(loader.create_router())
-                .merge(aggregator.create_router())
-                .merge(ingest.create_router())
-                .merge(fetcher.create_router())
-                .merge(index.create_router())
-                .merge(resolver.create_router());
+                .merge(pipeline.create_rpc_router());
         let rpc_router = network::accept_proxied_calls(rpc_router).require_address(&shared.identity.info.address);
         let rpc_router = shared
             .identity
@@ -339,8 +323,7 @@ impl Worker {
         let mut loops = JoinSet::new();
         loops.spawn(shared.releases.clone().open(storage.store.clone()));
         loops.spawn(shared.recorder.clone().run(storage.store.clone(), shared.view.clone()));
-        loops.spawn(model_recorder.run(shared.identity.clone(), storage.store.clone(), tables));
-        loops.spawn(Arc::new(session).run_sessions());
+        loops.spawn(pipeline.run(components));
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());
         let (identity, view, session_view) = (shared.identity.clone(), shared.view.clone(), shared.view.clone());
@@ -356,19 +339,8 @@ impl Worker {
         ));
         loops.spawn(page_store.run());
         loops.spawn(network.run_probes());
-        loops.spawn(ingest.run_uploads());
-        loops.spawn(fetcher.run_fetches());
-        loops.spawn(index.run());
-        loops.spawn(aggregator.first_pass.clone().run_passes());
-        loops.spawn(aggregator.widths.clone().run_loader());
-        loops.spawn(loader.clone().run_loader());
-        loops.spawn(loader.run_repairs());
-        if shared.identity.party == Party::Helper {
-            loops.spawn(resolver.run_lookups());
-        }
-        loops.spawn(storage.clone().follow_catalog(shared.identity.deployment.get_parameters().catalog_rows));
         loops.spawn(storage::run_scrubber(storage.store.clone()));
-        Self { rpc_router, https_router: Arc::new(api).create_router(), loops }
+        Self { rpc_router, https_router, loops }
     }
 }
 

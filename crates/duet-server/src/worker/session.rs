@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use duet_control::aggregation::ReducePlan;
 use duet_control::{
-    CordonPeriod, Event, Registration, Release, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory,
+    Event, GrowthInputs, Registration, Release, RoundStatus, Session, TIMING, Task, WorkerCommand, WorkerDirectory,
     WorkerLoad, WorkerState,
 };
 use duet_io::Backoff;
@@ -62,8 +62,6 @@ pub(crate) struct PrimarySession {
     stall_monitor: StallMonitor,
     utilization_meter: UtilizationMeter,
     tasks: Mutex<JoinSet<()>>,
-    /// The period of the latest cordon, and when the primary stated it.
-    cordon_period: Mutex<Option<(CordonPeriod, Instant)>>,
 }
 
 impl PrimarySession {
@@ -98,7 +96,6 @@ impl PrimarySession {
             stall_monitor: shared.stall_monitor.clone(),
             utilization_meter: shared.utilization_meter.clone(),
             tasks: Mutex::default(),
-            cordon_period: Mutex::default(),
         }
     }
 
@@ -162,7 +159,7 @@ impl PrimarySession {
             info: self.identity.info.clone(),
             incarnation: self.identity.incarnation,
             cordon: self.view.get_state().get_fault(),
-            cordon_period: self.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
+            cordon_period: self.view.cordon_period.lock().map(|(period, time)| period.add_elapsed_time(time.elapsed())),
             role: self.view.get_role(),
             range: self.view.get_range(),
             load: self.measure_load(),
@@ -214,13 +211,14 @@ impl PrimarySession {
                     WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
                     WorkerCommand::SetPasses(passes) => self.aggregator.set_passes(passes),
                     WorkerCommand::Aggregate(command) => self.aggregator.handle_command(command),
-                    WorkerCommand::Run(task) => self.start_task(task),
+                    WorkerCommand::Run(task) => self.start_task(task, None),
+                    WorkerCommand::Grow(task, inputs) => self.start_task(task, Some(inputs)),
                     WorkerCommand::DiscardWork => {
-                        self.tasks.lock().abort_all();
+                        self.abort_tasks();
                         self.aggregator.discard_work();
                     }
                     WorkerCommand::SetCordonPeriod(period) => {
-                        *self.cordon_period.lock() = Some((period, Instant::now()))
+                        *self.view.cordon_period.lock() = Some((period, Instant::now()))
                     }
                     WorkerCommand::Delete(blob) => garbage.push(blob),
                     WorkerCommand::RequireMemory(requirement) => {
@@ -235,17 +233,21 @@ impl PrimarySession {
         }
     }
 
-    fn start_task(self: &Arc<Self>, task: Task) {
-        let mut tasks = self.tasks.lock();
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn(self.clone().run_task(task));
+    pub(super) fn abort_tasks(&self) {
+        self.tasks.lock().abort_all();
     }
 
-    async fn run_task(self: Arc<Self>, task: Task) {
+    fn start_task(self: &Arc<Self>, task: Task, growth: Option<Arc<GrowthInputs>>) {
+        let mut tasks = self.tasks.lock();
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(self.clone().run_task(task, growth));
+    }
+
+    async fn run_task(self: Arc<Self>, task: Task, growth: Option<Arc<GrowthInputs>>) {
         let result = match task {
             Task::Restore(id) => self.storage.restore_blob(id).await,
             Task::DeleteSurplus(id) => self.storage.delete_surplus_copy(id).await,
-            Task::Build { version, index, base } => self.aggregator.run_build(version, index, base).await,
+            Task::Build { version, index, base } => self.aggregator.run_build((version, index), base, growth).await,
         };
         if let Err(error) = result {
             tracing::warn!(?task, error = format!("{error:#}"), "a task failed");

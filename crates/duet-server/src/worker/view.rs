@@ -33,6 +33,8 @@ pub(crate) struct View {
     pub(crate) range: watch::Sender<RangeId>,
     /// The memory that this worker's range needs, if that is more than it has.
     pub(crate) unmet_requirement: watch::Sender<Option<MemoryRequirement>>,
+    /// The period of the latest cordon, and when the primary stated it.
+    pub(crate) cordon_period: Mutex<Option<(duet_control::CordonPeriod, Instant)>>,
     /// The URL of each worker that has recently left the directory, and when it did.
     departures: Mutex<Vec<(String, Instant)>>,
 }

@@ -150,7 +150,7 @@ impl StubWorker {
                         self.assignments.lock().push(assignment);
                         self.assignment_signal.notify_one();
                     }
-                    WorkerCommand::Run(task) => {
+                    WorkerCommand::Run(task) | WorkerCommand::Grow(task, _) => {
                         self.run_task(task, replica, audit).await?;
                         self.events.push(Event::TaskEnded(task), true);
                     }

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use duet_config::{PARTIES, get_party_name};
-use duet_protocol::{Digest, Loss, MutableParameters, Party, Round, UpdatePart, Version, VersionRecord, hash_bytes};
+use duet_protocol::{
+    Deployment, Digest, Geometry, Loss, MutableParameters, Party, Round, UpdatePart, Version, VersionRecord, hash_bytes,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -35,7 +37,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         report: &mut ChangeReport,
     ) -> Result<()> {
         let (version, changes) = (record.version, &record.changes);
-        check_transition(previous, record).with_context(|| format!("version {version} is invalid"))?;
+        check_transition(self.deployment, previous, record).with_context(|| format!("version {version} is invalid"))?;
         report.reversal_count += u64::from(changes.reversal.is_some());
         report.restore_versions.extend(changes.restore.map(|_| version));
         let new_parameters = changes.parameters.filter(|_| changes.parameters != previous.changes.parameters);
@@ -46,10 +48,8 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let mut row_counts = Vec::new();
         for party in PARTIES {
             let describe = || format!("the {}'s operator updates of version {version}", get_party_name(party));
-            let row_count = self
-                .check_updates(party, Round(previous.version.0), record, &report.losses)
-                .await
-                .with_context(describe)?;
+            let row_count =
+                self.check_updates(party, [previous, record], &report.losses).await.with_context(describe)?;
             let is_explained = row_count.is_some() || self.may_be_deleted(version, last_version).await?;
             ensure!(is_explained, "{} are missing", describe());
             row_counts.extend(self.records.has_credential(party).then(|| row_count.unwrap_or(0)));
@@ -58,14 +58,14 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         Ok(())
     }
 
-    /// Returns the number of rows read from the operator updates of `round`, or `None` if `party` does not serve them all.
+    /// Returns the number of rows read from the operator updates that follow `previous`, or `None` if `party` does not serve them all.
     async fn check_updates(
         &self,
         party: Party,
-        round: Round,
-        record: &VersionRecord,
+        [previous, record]: [&VersionRecord; 2],
         losses: &Losses,
     ) -> Result<Option<u64>> {
+        let (round, geometry) = (Round(previous.version.0), previous.get_geometry(self.deployment));
         let Some(updates) = self.records.download_operator_updates(party, round).await? else { return Ok(None) };
         ensure!(record.changes.lists_updates(&updates), "they are not the ones that both operators signed");
         if !self.records.has_credential(party) {
@@ -74,26 +74,37 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         let parts = stream::iter(updates.into_iter().flat_map(|update| {
             update.parts.into_iter().filter(move |(index, _)| !losses.has_update_part(update.origin, *index))
         }));
-        let checks = parts.map(|(index, hash)| self.check_part(party, round, index, hash));
+        let checks = parts.map(|(index, hash)| self.check_part(party, round, (geometry, index), hash));
         let row_counts: Vec<_> = checks.buffer_unordered(DOWNLOAD_CONCURRENCY).try_collect().await?;
         Ok(row_counts.into_iter().sum())
     }
 
-    async fn check_part(&self, party: Party, round: Round, shard_index: u32, hash: Digest) -> Result<Option<u64>> {
+    async fn check_part(
+        &self,
+        party: Party,
+        round: Round,
+        (geometry, shard_index): (Geometry, u32),
+        hash: Digest,
+    ) -> Result<Option<u64>> {
         let Some(bytes) = self.records.download_update_part(party, round, hash).await? else { return Ok(None) };
         ensure!(hash_bytes(&bytes) == hash, "the rows of shard {shard_index} are not the signed ones");
-        let part = UpdatePart::decode(&bytes, self.deployment.get_parameters().get_shard_rows(shard_index))?;
+        let part = UpdatePart::decode(&bytes, geometry.get_shard_rows(shard_index))?;
         Ok(Some(part.rows.len() as u64))
     }
 }
 
-fn check_transition(previous: &VersionRecord, record: &VersionRecord) -> Result<()> {
+fn check_transition(deployment: &Deployment, previous: &VersionRecord, record: &VersionRecord) -> Result<()> {
     let (before, after, is_empty) = (&previous.changes, &record.changes, record.list.upload_count == 0);
     ensure!(
         after.reversal == before.next_reversal,
         "it does not apply exactly the reversal that its predecessor names"
     );
     ensure!(is_empty || !record.losses.iter().any(Loss::voids_round), "its round is void, but has uploads");
+    let [earlier, geometry] = [previous, record].map(|record| record.get_geometry(deployment));
+    ensure!(
+        geometry == earlier || geometry.row_count > earlier.row_count,
+        "it has {geometry}, which is no growth from {earlier}"
+    );
     let has_change = after.restore.is_some() || after.parameters != before.parameters;
     match after.change_count.checked_sub(before.change_count) {
         Some(0) => {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use duet_ledger::Abandonment;
 use duet_model::{LANE_COUNT, Row};
 use duet_protocol::{Deployment, IndexSet, Parameters};
-use duet_server::api::LostData;
+use duet_server::api::{LedgerStatus, LostData};
 use duet_server::{Admin, Approval, CosignedChange};
 use duet_training::model_file::EmbeddingFile;
 
@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             return Ok(());
         };
         println!("Lost: {lost_data}.");
-        let status = admin.get_ledger_status().await?.changes;
+        let LedgerStatus { changes: status, geometry, .. } = admin.get_ledger_status().await?;
         let (approval, parts) = match lost_data {
             LostData::Blocks(blocks) => {
                 println!("The deployment continues from version {}.", blocks.model.get_version());
@@ -60,7 +60,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
                         "Their uploads are never applied. If one is in the oldest sealed round, that whole round is void."
                     );
                 }
-                let parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
+                // The lost shards are those of the latest version, which may precede an agreed growth.
+                let mut parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
+                (parameters.catalog_rows, parameters.options.section_rows) =
+                    (geometry.row_count, geometry.section_rows);
+                let admin = admin.with_geometry(geometry)?;
                 let shards = match &arguments.rows_from {
                     Some(path) if !indices.is_empty() => read_shards(path, &deployment, &parameters, &indices)?,
                     _ => download_shards(&admin, &indices).await?,

@@ -81,8 +81,11 @@ impl Arguments {
             shares_token_issuer: true,
             ..LocalOptions::new(std::env::current_exe()?, directory, parameters)
         };
-        options.load_existing()?;
+        let is_existing = options.load_existing()?;
         set_if_given(&mut options.parameters.catalog_rows, self.rows);
+        if !is_existing {
+            options.parameters.set_default_sections();
+        }
         set_if_given(&mut options.parameters.min_round_size, self.min_round_size);
         set_if_given(&mut options.parameters.options.retained_models, self.retained_models.map(Some));
         set_if_given(&mut options.round_size, self.round_size);

@@ -4,6 +4,7 @@ mod abandon;
 mod audit;
 mod bench;
 mod bench_ledger;
+mod catalog;
 mod check;
 mod completions;
 mod confirm_ledger;
@@ -77,8 +78,9 @@ pub enum Command {
     Resolve(resolve::Arguments),
     Abandon(abandon::Arguments),
     Model(model::Arguments),
+    Catalog(catalog::Arguments),
     Parameters(parameters::Arguments),
-    /// Withdraw this operator's pending approval of a restore, of new parameters or of an abandonment
+    /// Withdraw this operator's pending approval of a restore, of new parameters, of a growth or of an abandonment
     #[command(after_help = "Example:\n  duet withdraw --config leader/duet.toml")]
     Withdraw(ConfigArgument),
     Audit(audit::Arguments),
@@ -118,6 +120,7 @@ impl Command {
             Self::Resolve(arguments) => resolve::run(arguments),
             Self::Abandon(arguments) => abandon::run(arguments),
             Self::Model(arguments) => model::run(arguments),
+            Self::Catalog(arguments) => catalog::run(arguments),
             Self::Parameters(arguments) => parameters::run(arguments),
             Self::Withdraw(config) => withdraw::run(&config),
             Self::Audit(arguments) => audit::run(arguments),

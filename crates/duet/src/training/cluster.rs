@@ -54,6 +54,7 @@ impl ClusterBackend {
             learning: plan.settings.clone(),
             ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
         };
+        parameters.set_default_sections();
         parameters.initial_model_hash =
             plan.initial_rows.as_ref().map(|rows| Admin::compute_model_hash(&parameters, rows)).transpose()?;
         let directory = TemporaryDirectory::create()?;

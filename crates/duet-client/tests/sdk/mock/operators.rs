@@ -110,6 +110,7 @@ impl Operators {
         });
         let deployment = Deployment::new(leader, helper).unwrap();
         let service = ServiceInfo {
+            grown_version: None,
             deployment_id: deployment.get_id(),
             sealing_keys: sign_sealing_keys(
                 &secrets,

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use duet_control::aggregation::{AggregationEvent, ShardVerifier, Verification, WidthHistory};
-use duet_control::{BaseShard, Event, ShardBuild};
+use duet_control::{BaseShard, Event, GrowthInputs, ShardBuild};
 use duet_dpf::Width;
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Round, Version};
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::exchange::Exchange;
+use super::growth::grow_shard;
 use super::plans::Plans;
 use super::shard::{ComputedShard, ShardHistory, ShardUpdater};
 use crate::worker::Shared;
@@ -31,6 +32,7 @@ pub(super) struct Builder {
     updater: Arc<ShardUpdater>,
     storage: Arc<Storage>,
     exchange: Exchange,
+    catalog_rows: u32,
     min_width: Width,
     bulk_slots: Semaphore,
     /// This worker's builds of the version that it last built.
@@ -55,6 +57,7 @@ impl Builder {
             updater: Arc::new(ShardUpdater::new(shared, storage.clone())),
             storage,
             exchange,
+            catalog_rows: shared.identity.deployment.get_geometry().row_count,
             min_width: WidthHistory::get_min_width(shared.identity.deployment.get_parameters().learning.noise.as_ref()),
             bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
             builds: Mutex::default(),
@@ -63,7 +66,13 @@ impl Builder {
     }
 
     /// Computes the shard `index` of `version` and stores `copy_count` copies. Only version 0 has no `base`.
-    pub(super) async fn build_shard(&self, version: Version, index: u32, base: Option<BaseShard>) -> Result<()> {
+    pub(super) async fn build_shard(
+        &self,
+        version: Version,
+        index: u32,
+        base: Option<BaseShard>,
+        growth: Option<Arc<GrowthInputs>>,
+    ) -> Result<()> {
         let Some((round, base)) = version.get_source_round().zip(base) else {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |updater: &ShardUpdater| updater.generate_shard(index);
@@ -71,6 +80,17 @@ impl Builder {
             let build = ShardBuild { version, index, base: None, blobs: vec![blob.0], gram_sums: None };
             return self.store_build(build, Verification::Checksum, vec![blob]).await;
         };
+        ensure!(
+            base.catalog_rows == self.catalog_rows,
+            "the base version has catalog_rows={}, but this worker has {}",
+            base.catalog_rows,
+            self.catalog_rows
+        );
+        if let Some(inputs) = growth {
+            let _slot = self.bulk_slots.acquire().await?;
+            let shard = grow_shard(&self.updater, &self.compute, (round, index, base.rule), &inputs).await?;
+            return self.finish_build((round, index, base), shard, Verification::Checksum).await.map(drop);
+        }
         tokio::select! {
             biased;
             () = self.plans.wait_until_first_pass_is_dropped(round) => {}
@@ -191,8 +211,17 @@ impl Builder {
         let inputs = self.updater.load_inputs(round, index, base).await?;
         let compute =
             move |updater: &ShardUpdater| updater.compute_shard((index, base.rule), inputs, history, verifier.as_ref());
-        let ComputedShard { blobs, gram_sums, is_correct } =
-            self.compute.run_with(&self.updater, Priority::Publication, compute).await?;
+        let shard = self.compute.run_with(&self.updater, Priority::Publication, compute).await?;
+        self.finish_build((round, index, base), shard, verification).await
+    }
+
+    /// Stores a computed shard and returns its build, or `None` after a memory error.
+    async fn finish_build(
+        &self,
+        (round, index, base): (Round, u32, BaseShard),
+        ComputedShard { blobs, gram_sums, is_correct }: ComputedShard,
+        verification: Verification,
+    ) -> Result<Option<ShardBuild>> {
         let (version, ids) = (round.get_output_version(), blobs.iter().map(|(id, _)| *id).collect());
         let build = ShardBuild { version, index, base: Some(base), blobs: ids, gram_sums: None };
         if !is_correct {

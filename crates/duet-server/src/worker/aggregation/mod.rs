@@ -12,6 +12,7 @@
 //! | `exchange` | Opens and verifies both operators' totals |
 //! | `steps` | Logs when the steps of this worker's builds ended |
 //! | `shard` | Computes the next version's shard |
+//! | `growth` | Cuts the shards of a larger catalog from those |
 //! | `build` | Takes a shard through the exchange and its computation, and stores it |
 
 mod build;
@@ -19,6 +20,7 @@ mod exchange;
 mod fingerprint;
 mod first_pass;
 mod further_passes;
+mod growth;
 mod plans;
 mod reads;
 mod reduce;
@@ -33,8 +35,8 @@ mod widths;
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::BaseShard;
 use duet_control::aggregation::{AggregationCommand, FurtherPass, ReducePlan};
+use duet_control::{BaseShard, GrowthInputs};
 use duet_protocol::{Round, Version};
 use duet_transport::Router;
 
@@ -141,10 +143,15 @@ impl Aggregator {
     }
 
     /// Builds the shard `index` of `version`, unless that version is published first.
-    pub(crate) async fn run_build(&self, version: Version, index: u32, base: Option<BaseShard>) -> Result<()> {
+    pub(crate) async fn run_build(
+        &self,
+        (version, index): (Version, u32),
+        base: Option<BaseShard>,
+        growth: Option<Arc<GrowthInputs>>,
+    ) -> Result<()> {
         self.steps.record_step(version, Step::Start);
         tokio::select! {
-            result = self.builder.build_shard(version, index, base) => {
+            result = self.builder.build_shard(version, index, base, growth) => {
                 result.inspect(|()| self.steps.record_step(version, Step::Copies))
             }
             _ = self.view.wait_for_status(|status| status.next_version > version) => Ok(()),

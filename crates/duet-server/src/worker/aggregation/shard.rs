@@ -19,7 +19,7 @@ use crate::worker::storage::Storage;
 use crate::worker::{Identity, Shared};
 
 pub(super) struct ShardUpdater {
-    identity: Arc<Identity>,
+    pub(super) identity: Arc<Identity>,
     metrics: Arc<WorkerMetrics>,
     faults: Arc<MemoryFaults>,
     storage: Arc<Storage>,
@@ -183,23 +183,7 @@ impl ShardUpdater {
             trailer = guard_state.encode();
         }
         self.faults.corrupt_bytes(MemoryRegion::Shard, bytemuck::cast_slice_mut(&mut rows));
-        let rows = Payload(Bytes::from_owner(RowBytes(rows)));
-        let mut serving_bytes: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
-        serving_bytes.reserve_exact(trailer.len());
-        serving_bytes.extend(trailer);
-        let (version, has_reversal) = (round.get_output_version(), !next_reversal.rows.is_empty());
-        let mut blobs = vec![
-            (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
-            (
-                BlobId::ServingShard { version, index, hash: hash_bytes(&serving_bytes), has_reversal },
-                serving_bytes.into(),
-            ),
-        ];
-        if has_reversal {
-            let (origin, bytes) = (UpdateOrigin::Reversal(version), next_reversal.encode());
-            blobs.push((BlobId::UpdatePart { origin, index, hash: hash_bytes(&bytes) }, bytes.into()));
-        }
-        (blobs, fingerprint)
+        (encode_blobs((round.get_output_version(), index), rows, (serving_rows, trailer), &next_reversal), fingerprint)
     }
 
     /// Returns the part of the Gram matrix that the serving shard `index` contributes.
@@ -223,4 +207,27 @@ impl ShardUpdater {
             );
         }
     }
+}
+
+/// Returns the rows, the serving rows and, if it has any rows, the part of the next reversal of the shard `index`.
+pub(super) fn encode_blobs(
+    (version, index): (Version, u32),
+    rows: Vec<Row>,
+    (serving_rows, trailer): (Vec<ServingRow>, Vec<u8>),
+    next_reversal: &UpdatePart,
+) -> Vec<(BlobId, Payload)> {
+    let rows = Payload(Bytes::from_owner(RowBytes(rows)));
+    let mut serving_bytes: Vec<u8> = bytemuck::allocation::cast_vec(serving_rows);
+    serving_bytes.reserve_exact(trailer.len());
+    serving_bytes.extend(trailer);
+    let has_reversal = !next_reversal.rows.is_empty();
+    let mut blobs = vec![
+        (BlobId::Shard { version, index, hash: hash_bytes(&rows) }, rows),
+        (BlobId::ServingShard { version, index, hash: hash_bytes(&serving_bytes), has_reversal }, serving_bytes.into()),
+    ];
+    if has_reversal {
+        let (origin, bytes) = (UpdateOrigin::Reversal(version), next_reversal.encode());
+        blobs.push((BlobId::UpdatePart { origin, index, hash: hash_bytes(&bytes) }, bytes.into()));
+    }
+    blobs
 }

@@ -28,6 +28,9 @@ pub(crate) struct ServingTables {
     pub(super) evaluator: FetchEvaluator,
     /// The latest published version.
     pub(super) announced: watch::Sender<Option<Arc<ModelLocations>>>,
+    /// A later version that has another geometry than these tables.
+    other_geometry: watch::Sender<Option<Arc<ModelLocations>>>,
+    deployment: duet_protocol::Deployment,
     /// The latest version that another worker has asked for before it was announced here, until it has been looked up.
     pub(super) requested: watch::Sender<Option<Version>>,
     /// The complete tables, oldest first.
@@ -42,6 +45,8 @@ impl ServingTables {
         Self {
             evaluator: FetchEvaluator::new(shared.evaluator.catalog().clone(), shared.evaluator.backend()),
             announced: watch::Sender::default(),
+            other_geometry: watch::Sender::default(),
+            deployment: shared.identity.deployment.clone(),
             requested: watch::Sender::default(),
             loaded: watch::Sender::default(),
             repair_signal: Notify::new(),
@@ -51,14 +56,23 @@ impl ServingTables {
 
     /// Records a published version, unless a later one is known.
     pub(crate) fn announce_version(&self, locations: Arc<ModelLocations>) {
-        self.announced.send_if_modified(|announced| {
-            let get_version = |locations: &Arc<ModelLocations>| locations.version.record.version;
+        let get_version = |locations: &Arc<ModelLocations>| locations.version.record.version;
+        if self.announced.borrow().as_ref().map(get_version) >= Some(get_version(&locations)) {
+            return;
+        }
+        let has_geometry = locations.version.record.get_geometry(&self.deployment) == self.deployment.get_geometry();
+        (if has_geometry { &self.announced } else { &self.other_geometry }).send_if_modified(|announced| {
             let is_newer = announced.as_ref().map(get_version) < Some(get_version(&locations));
             if is_newer {
                 *announced = Some(locations);
             }
             is_newer
         });
+    }
+
+    /// Returns the latest published version once these tables cannot hold it.
+    pub(crate) async fn wait_for_other_geometry(&self) -> Arc<ModelLocations> {
+        wait_for_value(&self.other_geometry, Option::clone).await
     }
 
     /// Has the [`VersionResolver`](super::VersionResolver) look up `version`, unless it or a later one is announced.

@@ -109,7 +109,7 @@ impl IndexService {
                 self.store.audit_memory().await;
             }
             if is_audit || classify() != IndexState::Current {
-                self.replicator.copy_newer_index(is_audit).await;
+                self.replicator.copy_newer_index(latest.record.changes.change_count, is_audit).await;
             }
             if self.identity.party == Party::Leader {
                 self.builder.build_if_due().await;

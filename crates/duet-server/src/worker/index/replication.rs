@@ -38,13 +38,16 @@ impl IndexReplicator {
     }
 
     /// Copies an index that is newer than this worker's, if a neighbor has one. The other operator's link costs more, so its
-    /// workers are asked only if `asks_peer`, or if this worker has no index.
-    pub(super) async fn copy_newer_index(&self, asks_peer: bool) {
+    /// workers are asked only if `asks_peer`, or if this worker has no index. One with another `change_count` can have
+    /// another geometry.
+    pub(super) async fn copy_newer_index(&self, change_count: u64, asks_peer: bool) {
         let own_version = self.store.get_newest_record().map(|record| record.version);
         for side in [Side::Own].into_iter().chain((asks_peer || own_version.is_none()).then_some(Side::Peer)) {
             let newest =
                 self.find_newest_index(side).await.filter(|(_, signed)| Some(signed.record.version) > own_version);
-            let Some((holder, signed)) = newest else { continue };
+            let Some((holder, signed)) = newest.filter(|(_, signed)| signed.record.change_count == change_count) else {
+                continue;
+            };
             match self.copy_index(side, holder, signed).await {
                 Ok(()) => return,
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot copy an index"),

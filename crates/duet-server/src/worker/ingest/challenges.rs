@@ -161,6 +161,13 @@ impl Ingest {
         if version < status.min_base_version {
             return Err(create_late_check_failure(version));
         }
+        // A key of this worker's geometry must not enter a round of another.
+        let deployment = &self.identity.deployment;
+        if deployment.get_first_parameters().apply_changes(Some(status.parameters)).get_geometry()
+            != deployment.get_geometry()
+        {
+            return Err(create_unknown_version_failure(version));
+        }
         let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&status.parameters)));
         cell.get_or_try_init(|| self.derive_range_challenge(version, status.parameters, deadline)).await.cloned()
     }

@@ -40,6 +40,7 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let list = arguments.rows_file.as_deref().map(files::read_text).transpose()?.or(arguments.rows.clone());
     let changed_parameters = admin.get_synchronized_status().await?.changes.parameters;
     let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
+    let admin = admin.with_geometry(parameters.get_geometry())?;
     let rows = load_rows(&admin, &deployment, &parameters, &arguments).await?;
     let selection = list.map_or_else(|| Ok(vec![true; rows.len()]), |list| parse_selection(&list, rows.len()))?;
     let get_row = |index: u32| selection.get(index as usize)?.then(|| rows[index as usize]);
@@ -58,6 +59,11 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     ensure!(
         WorkerShortage::find(&status.workers, copy_count) != Some(WorkerShortage::DisksFull),
         "this operator is short of disk space: fewer than copy_count={copy_count} active workers have any; see `duet status`"
+    );
+    ensure!(
+        deployment.get_parameters().apply_changes(Some(status.changes.parameters)).catalog_rows
+            == parameters.catalog_rows,
+        "the catalog has grown during this command; run it again"
     );
     let approval = create_approval(&status.changes, restore.get_change().clone())?;
     admin.approve_restore(approval.sequence_number, &restore).await?;
