@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -39,11 +40,13 @@ pub enum PassKind {
     Replicated,
 }
 
-/// The widths and the checked rows that a published version fixes, for all rows of the catalog.
+/// The widths and the checked rows that a published version fixes, for the rows of one range.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VersionWidths {
     /// The version N.
     pub version: Version,
+    /// The rows of the range.
+    pub rows: Range<u32>,
     /// The widths in rounds N and N + 1.
     pub rounds: [RowWidths; 2],
     /// The public checked rows of the versions from N - `max_staleness` to N. A period that is absent has none.

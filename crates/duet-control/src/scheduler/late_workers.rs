@@ -6,6 +6,7 @@ use std::time::Duration;
 use duet_ledger::Chain;
 use duet_protocol::Version;
 
+use super::evaluation::Delay;
 use super::leases::{SLACK, Work};
 use super::{Notice, Scheduler};
 use crate::{Fault, TIMING, Transfer, WorkerId};
@@ -133,10 +134,13 @@ impl Scheduler {
 
     /// Moves the batches of the workers that are late with the first pass of the next version's round.
     pub(super) fn enforce_evaluation_leases(&mut self, now: Duration, chain: &Chain) {
-        for (id, is_subtracting) in self.aggregation.evaluation.enforce_leases(now, chain, &mut self.membership) {
-            // Subtractions can take several passes, so they are never the second delay that cordons a worker.
-            if is_subtracting {
-                self.late_workers.delayed_versions.remove(&id);
+        for (id, delay) in self.aggregation.evaluation.enforce_leases(now, chain, &mut self.membership) {
+            match delay {
+                Delay::Batches => {}
+                // Subtractions can take several passes, so they are never the second delay that cordons a worker.
+                Delay::Subtractions => _ = self.late_workers.delayed_versions.remove(&id),
+                // The cordon has the range take a worker from another.
+                Delay::WholeRange => self.health.record_missed_lease(now, id),
             }
             self.record_delayed_version(now, chain, id);
         }

@@ -22,6 +22,7 @@ mod partition;
 mod passes;
 mod pauses;
 mod pending;
+mod range_evaluation;
 mod ranges;
 mod repair;
 mod roles;

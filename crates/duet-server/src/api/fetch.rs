@@ -1,6 +1,7 @@
 //! The calls that answer a fetch, and that load the tables for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_control::RangeId;
 use duet_control::WorkerId;
 use duet_control::aggregation::VersionWidths;
 use duet_protocol::{Digest, MaskedAnswer, Payload, Version};
@@ -22,8 +23,13 @@ define_methods! {
         -> Result<(duet_control::ModelLocations, Option<duet_ledger::AckedBlock>), Failure>, callers: [PEER_WORKER];
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER, PEER_WORKER], bulk: true;
-    /// Returns the widths of this worker's newest serving table, or `None` if that stays older than `min_version` for a while.
-    Worker ReadWidths { min_version: Version } -> Option<VersionWidths>, callers: [WORKER], bulk: true;
+    /// Returns the widths of this worker's newest serving table, or `None` if for a while that stays older than `min_version`
+    /// or of another range.
+    Worker ReadWidths { min_version: Version, range: RangeId } -> Option<VersionWidths>, callers: [WORKER], bulk: true;
+    /// Returns the public checked rows of `base_version` in this worker's `range`, or `None` if an upload with that base can
+    /// enter no round.
+    Worker ReadCheckedRows { base_version: Version, range: RangeId } -> Result<Option<Vec<u32>>, Failure>,
+        callers: [WORKER], bulk: true;
 }
 
 /// The random name under which a helper's worker keeps the shared levels of one fetch.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_control::{ScreenedUpload, Screening};
-use duet_dpf::{Catalog, CheckState, Error, Party, RangeAnswer, RangeChoices, UpdateKey};
+use duet_control::{RangeId, ScreenedUpload, Screening, WorkerId};
+use duet_dpf::{CatalogRange, Error, PartialCheck, Party, RangeAnswer, RangeChoices, UpdateKey};
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
 use duet_protocol::{Digest, Payload, Round, Signed, Version, hash_bytes};
 
@@ -14,9 +14,17 @@ use super::method::{PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
 
 define_methods! {
-    /// Leader: durably stores a segment for a serving worker, evaluates it into `round` and starts each upload's check.
-    Worker EvaluateSegment { id: SegmentId, bytes: Payload, uploads: Vec<(Version, SecretShare)>, round: Option<Round> }
-        -> Result<Vec<CheckState>, Failure>, callers: [WORKER], bulk: true;
+    /// Evaluates a segment into `round` for this worker's `range`, and returns that range's terms in the checks of each upload
+    /// that has a base version and a share. If `stores_copy`, it also stores the segment durably.
+    Worker EvaluateSegment {
+        id: SegmentId,
+        bytes: Payload,
+        shares: Vec<Option<(Version, SecretShare)>>,
+        range: RangeId,
+        round: Option<Round>,
+        stores_copy: bool
+    }
+        -> Result<Vec<PartialCheck>, Failure>, callers: [WORKER], bulk: true;
     /// Helper: durably stores a segment, evaluates it into `round` and returns the first message of each upload's check.
     /// `fingerprints` has that of the leader's range challenge for each base version. The segment is `segment`, followed
     /// by the leased levels and then the bytes of each continuation. If a lease is unavailable, each upload has `unknown_tree`.
@@ -31,16 +39,21 @@ define_methods! {
     /// Helper: finishes the checks of a relayed segment, given the leader's answer to each message of [`RelaySegment`].
     Worker FinishRelay { segment: SegmentId, leader_messages: Vec<Option<LeaderMessage>> }
         -> Result<RelayResult, Failure>, callers: [PEER_WORKER];
-    /// Repeats this operator's part in the check of an upload that another of its workers is about to reject. Returns the
-    /// hash of `transcript` with that part computed again. Without a transcript, it only opens the upload.
-    Worker RepeatCheck { upload: Payload, transcript: Option<Box<CheckTranscript>> }
-        -> Result<Option<Digest>, Failure>, callers: [WORKER], bulk: true;
+    /// Repeats this operator's part in the check of an upload that another of its workers is about to reject, on other
+    /// workers than the `checkers` of each range. Without a transcript, it only opens the upload.
+    Worker RepeatCheck { upload: Payload, transcript: Option<Box<CheckTranscript>>, checkers: Vec<(RangeId, WorkerId)> }
+        -> RepeatedCheck, callers: [WORKER], bulk: true;
+    /// Computes the terms of `range` for [`RepeatCheck`]. Any worker can, but one of that range has the tables at hand.
+    Worker RepeatRangeCheck { upload: Payload, range: RangeId } -> Result<PartialCheck, Failure>, callers: [WORKER], bulk: true;
     /// Leader: returns for each upload whether it may be checked. It first ends the permits of `unchecked_uploads`.
     Primary ScreenUploads { uploads: Vec<ScreenedUpload>, unchecked_uploads: Vec<ScreenedUpload> }
         -> Vec<Screening>, callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
 }
+
+/// A secret share starts with the seed of its key's root.
+const ROOT_BYTES: usize = 16;
 
 /// An operator's opened share of an update key. It must not leave that operator.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -55,16 +68,46 @@ impl SecretShare {
         Self { hash: hash_bytes(&bytes), bytes: bytes.into() }
     }
 
-    /// Decodes the key of `party`, and fails if this share has changed since it was opened.
-    pub(crate) fn decode_key(&self, catalog: &Catalog, party: Party, public_share: &[u8]) -> Result<UpdateKey, Error> {
-        let key = UpdateKey::decode(catalog, party, public_share, &self.bytes)?;
-        (hash_bytes(&self.bytes) == self.hash).then_some(key).ok_or(Error::DamagedKey)
+    /// Returns the root alone, which is all that a range without row 0 needs.
+    pub(crate) fn extract_root(&self) -> Result<Self, Error> {
+        self.verify_hash(Self::new(self.bytes.iter().copied().take(ROOT_BYTES).collect()))
+    }
+
+    /// Decodes the key of `party` for `range`.
+    pub(crate) fn decode_key(
+        &self,
+        range: &CatalogRange,
+        party: Party,
+        public_share: &[u8],
+    ) -> Result<UpdateKey, Error> {
+        let decode = if range.rows().start == 0 { UpdateKey::decode } else { UpdateKey::decode_stored };
+        self.verify_hash(decode(range.catalog(), party, public_share, &self.bytes)?)
+    }
+
+    /// Returns `value`, unless this share, from which it was computed, has changed since it was opened.
+    fn verify_hash<T>(&self, value: T) -> Result<T, Error> {
+        (hash_bytes(&self.bytes) == self.hash).then_some(value).ok_or(Error::DamagedKey)
     }
 }
 
 impl fmt::Debug for SecretShare {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("SecretShare").finish_non_exhaustive()
+    }
+}
+
+/// One computation of an operator's part in the check of one upload. Two are equal if their results are.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RepeatedCheck {
+    /// The hash of the transcript if there is one, or why the upload does not open.
+    pub result: Result<Option<Digest>, Failure>,
+    /// The worker of each range, and the hash of its terms. They show which worker made two results differ.
+    pub parts: Vec<(WorkerId, Digest)>,
+}
+
+impl PartialEq for RepeatedCheck {
+    fn eq(&self, other: &Self) -> bool {
+        self.result == other.result
     }
 }
 

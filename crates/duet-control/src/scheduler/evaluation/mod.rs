@@ -12,6 +12,7 @@ use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::Chain;
 use duet_protocol::{BlockHeader, Round, Secret};
 
+pub(super) use self::range_work::Delay;
 use self::range_work::{Assignees, RangeWork};
 use super::claims::Claims;
 use super::leases::{Expiry, SLACK, Work};
@@ -114,16 +115,16 @@ impl Evaluation {
         self.rounds.get_mut(&round).into_iter().flatten().for_each(|work| work.set_subtracting(worker, is_subtracting));
     }
 
-    /// Frees the batches of the workers that are late with the next version's sealed round. Returns those workers, each with
-    /// whether it had only subtractions left.
+    /// Frees the batches of the workers that are late with the next version's sealed round. Returns the late workers.
     pub(super) fn enforce_leases(
         &mut self,
         now: Duration,
         chain: &Chain,
         membership: &mut Membership,
-    ) -> Vec<(WorkerId, bool)> {
+    ) -> Vec<(WorkerId, Delay)> {
         let Some(works) = self.find_sealed_round(chain) else { return Vec::new() };
-        membership.leases.set_holders(now, Work::Evaluation, &works.iter().flat_map(RangeWork::list_holders).collect());
+        let holders = works.iter().flat_map(RangeWork::list_holders).collect();
+        membership.leases.set_holders(now, Work::Evaluation, &holders);
         let (estimate_duration, only_evaluator) =
             (membership.create_duration_estimator(), membership.find_only_evaluator());
         let expired = membership.leases.list_expired(now, Work::Evaluation, |id, peer_wait| {
@@ -131,7 +132,11 @@ impl Evaluation {
             let may_get_peers = works.iter().any(|work| work.has_pending_batches(id)) && only_evaluator != Some(id);
             peer_wait.unwrap_or(SLACK * u32::from(may_get_peers)).max(estimate_duration(UPDATE_BATCH_SIZE))
         });
-        works.iter_mut().flat_map(|work| work.enforce_leases(now, &expired, membership)).collect()
+        let has_idle_worker = membership.list_active_ids().iter().any(|id| !holders.contains(id));
+        let stalled = works.iter().filter(|_| has_idle_worker).filter_map(|work| work.find_stall(&expired, membership));
+        let mut late_workers = Vec::from_iter(stalled.map(|id| (id, Delay::WholeRange)));
+        late_workers.extend(works.iter_mut().flat_map(|work| work.enforce_leases(now, &expired, membership)));
+        late_workers
     }
 
     /// Frees the batches that the holder of `expiry` has in the next version's round, if it is late by `extension`.

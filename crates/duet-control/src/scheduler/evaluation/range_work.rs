@@ -24,6 +24,19 @@ const QUEUE_UPLOADS: u32 = 2 * UPDATE_BATCH_SIZE as u32;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A worker that has failed a batch this often gets it again only after all others have too.
 const MAX_FAILURE_COUNT: u32 = 2;
+/// A range is stalled once all its workers have exceeded their time limits, doubled this often.
+const STALL_DOUBLING_COUNT: u32 = 2;
+
+/// How a worker is late with the first pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::scheduler) enum Delay {
+    /// It had batches left, and has lost its accumulator.
+    Batches,
+    /// It had only subtractions left, and has lost its accumulator.
+    Subtractions,
+    /// All workers of its range are late, so only one that comes from another range can take over.
+    WholeRange,
+}
 
 /// The accumulators of a range whose batches are all assigned.
 pub(in crate::scheduler) struct Assignees {
@@ -167,14 +180,26 @@ impl RangeWork {
         }
     }
 
+    /// Returns a worker of the range if all of them are later than a repetition of their work would be.
+    pub(super) fn find_stall(&self, expired: &BTreeMap<WorkerId, Expiry>, membership: &Membership) -> Option<WorkerId> {
+        let is_stalled = |id: &WorkerId| {
+            expired.get(id).is_some_and(|expiry| {
+                let extension = membership.create_duration_estimator()(self.count_evaluated_uploads(*id));
+                expiry.exceeds_limit(STALL_DOUBLING_COUNT, extension)
+            })
+        };
+        let workers = membership.list_range_ids(self.range);
+        workers.first().copied().filter(|_| workers.iter().all(is_stalled))
+    }
+
     /// Frees the batches of the holders of `expired` leases, if idle workers of the range would repeat them sooner. Returns
-    /// those holders, each with whether it had only subtractions left.
+    /// those holders.
     pub(super) fn enforce_leases(
         &mut self,
         now: Duration,
         expired: &BTreeMap<WorkerId, Expiry>,
         membership: &mut Membership,
-    ) -> Vec<(WorkerId, bool)> {
+    ) -> Vec<(WorkerId, Delay)> {
         let holders = BTreeSet::from_iter(self.list_holders());
         let mut idle_workers = membership.list_range_ids(self.range);
         idle_workers.retain(|id| !holders.contains(id) && !self.late_workers.contains(id));
@@ -193,8 +218,8 @@ impl RangeWork {
         };
         let expired = Vec::from_iter(holders.iter().filter_map(|id| expired.get(id)).filter(is_late));
         self.timeout_count += u32::from(!expired.is_empty());
-        let late_workers =
-            expired.iter().map(|expiry| (expiry.holder, !self.has_pending_batches(expiry.holder))).collect();
+        let get_delay = |id| if self.has_pending_batches(id) { Delay::Batches } else { Delay::Subtractions };
+        let late_workers = expired.iter().map(|expiry| (expiry.holder, get_delay(expiry.holder))).collect();
         expired.into_iter().for_each(|expiry| self.exclude_late_worker(now, *expiry, membership));
         late_workers
     }

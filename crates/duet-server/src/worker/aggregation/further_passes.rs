@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::evaluators::Evaluators;
 use super::first_pass::FirstPass;
 use super::plans::Plans;
 use super::segment_keys::{KeyLoader, LoadedKeys};
@@ -36,7 +37,7 @@ const LOAD_CONCURRENCY: usize = 4;
 
 pub(super) struct FurtherPasses {
     identity: Arc<Identity>,
-    evaluator: Arc<Evaluator>,
+    evaluators: Arc<Evaluators>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     events: Arc<EventQueue>,
@@ -59,10 +60,16 @@ pub(super) struct Part {
 }
 
 impl FurtherPasses {
-    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>, first_pass: Arc<FirstPass>, plans: Arc<Plans>) -> Self {
+    pub(super) fn new(
+        shared: &Shared,
+        evaluators: Arc<Evaluators>,
+        loader: Arc<KeyLoader>,
+        first_pass: Arc<FirstPass>,
+        plans: Arc<Plans>,
+    ) -> Self {
         Self {
             identity: shared.identity.clone(),
-            evaluator: shared.evaluator.clone(),
+            evaluators,
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             events: shared.events.clone(),
@@ -132,7 +139,12 @@ impl FurtherPasses {
         batches: &[StoredBatch],
     ) -> Result<Digest> {
         let (layout_pass, multiset_key) = (pass.clone(), self.keyring.get_secrets()?.derive_multiset_key());
-        let create_sum = move |passes: &Self| Sum::new(Arc::new(passes.create_layout(&layout_pass)), multiset_key);
+        let evaluator = self.evaluators.get_evaluator(pass.range)?;
+        let layout_evaluator = evaluator.clone();
+        let create_sum = move |passes: &Self| {
+            let layout = passes.create_layout(&layout_evaluator, &layout_pass)?;
+            Sum::new(Arc::new(layout), layout_evaluator.get_range().rows(), multiset_key)
+        };
         let mut sum = self.compute.run_with(self, Priority::Publication, create_sum).await?;
         // A task keeps loading while this function waits for the kernel.
         let start_load = |group| tokio::spawn(load_group(self.loader.clone(), group));
@@ -140,12 +152,14 @@ impl FurtherPasses {
         let (part_start_time, mut start_time, mut kernel_duration) = (Instant::now(), Instant::now(), Duration::ZERO);
         while let Some(group) = groups.try_next().await?.transpose()? {
             ensure!(
-                group.iter().all(|(_, keys)| matches!(keys, LoadedKeys::Current(_))) || pass.accepts_legacy_uploads(),
-                "a legacy upload is evaluated only in a replicated pass at 32 bits"
+                group.iter().all(|(_, keys)| matches!(keys, LoadedKeys::Current(_)))
+                    || pass.accepts_legacy_uploads()
+                        && evaluator.get_range().row_count() == evaluator.catalog().row_count(),
+                "a legacy upload is evaluated only in a replicated pass at 32 bits, in one range"
             );
             let upload_count = group.iter().map(|(uploads, _)| uploads.count_uploads() as u64).sum();
             let kernel_start_time = Instant::now();
-            sum = self.add_batches(sum, group).await?;
+            sum = self.add_batches(evaluator.clone(), sum, group).await?;
             kernel_duration += kernel_start_time.elapsed();
             let duration = std::mem::replace(&mut start_time, Instant::now()).elapsed();
             let uploads_per_second = (upload_count as f64 / duration.as_secs_f64().max(0.001)) as u64;
@@ -153,6 +167,7 @@ impl FurtherPasses {
         }
         tracing::info!(
             round = %pass.round,
+            range = %pass.range,
             kind = ?pass.kind,
             row_count = pass.count_rows(),
             segment_count = batches.len(),
@@ -164,17 +179,24 @@ impl FurtherPasses {
         Ok(self.compute.run_with(self, Priority::Publication, move |passes| passes.finish_part(id, pass, sum)).await)
     }
 
-    fn create_layout(&self, pass: &FurtherPass) -> Layout {
-        let parameters = self.identity.deployment.get_parameters();
-        let mut widths: Vec<Option<Width>> = vec![None; parameters.catalog_rows as usize];
+    fn create_layout(&self, evaluator: &Evaluator, pass: &FurtherPass) -> Result<Layout> {
+        let (geometry, range_rows) = (self.identity.deployment.get_geometry(), evaluator.get_range().rows());
+        let mut widths: Vec<Option<Width>> = vec![None; range_rows.len()];
         for (&index, shard_widths) in &pass.shards {
-            let rows = parameters.get_shard_rows(index);
-            widths[rows.start as usize..rows.end as usize].copy_from_slice(&shard_widths.unpack(rows.len()));
+            ensure!(pass.range.get_shards(geometry).contains(&index), "shard {index} is not in range {}", pass.range);
+            let rows = geometry.get_shard_rows(index);
+            widths[(rows.start - range_rows.start) as usize..][..rows.len()]
+                .copy_from_slice(&shard_widths.unpack(rows.len()));
         }
-        self.evaluator.create_layout(widths)
+        Ok(evaluator.create_layout(widths))
     }
 
-    async fn add_batches(self: &Arc<Self>, mut sum: Sum, batches: Vec<(UploadSet, LoadedKeys)>) -> Result<Sum> {
+    async fn add_batches(
+        self: &Arc<Self>,
+        evaluator: Arc<Evaluator>,
+        mut sum: Sum,
+        batches: Vec<(UploadSet, LoadedKeys)>,
+    ) -> Result<Sum> {
         let add = move |passes: &Self| {
             let mut current = Vec::new();
             for (uploads, keys) in &batches {
@@ -182,12 +204,12 @@ impl FurtherPasses {
                     LoadedKeys::Current(keys) => current.push((*uploads, keys)),
                     LoadedKeys::Legacy(keys) => {
                         sum.multiset_hash.update(&sum.multiset_key, Sign::Plus, *uploads);
-                        keys.iter().for_each(|key| passes.evaluator.accumulate_legacy(key, &mut sum.accumulator));
+                        keys.iter().for_each(|key| evaluator.accumulate_legacy(key, &mut sum.accumulator));
                     }
                 }
             }
             let keys = sum.record_batches(Sign::Plus, current);
-            let result = passes.evaluator.accumulate(&keys, Sign::Plus, &mut sum.accumulator);
+            let result = evaluator.accumulate(&keys, Sign::Plus, &mut sum.accumulator);
             result.inspect_err(|_| passes.events.push(Event::WrongCheck(passes.identity.id), false))?;
             passes.metrics.record_batch("further", keys.len());
             Ok(sum)

@@ -68,7 +68,7 @@ impl ShardQuery {
     }
 
     fn read_sum(&self, sum: &Sum) -> Result<PartialSum, SumError> {
-        if sum.get_widths(self.rows.clone()) != self.widths {
+        if sum.get_widths(self.rows.clone()).context("the accumulator is of another range")? != self.widths {
             return Err(SumError::OtherWidths);
         }
         let totals = sum.accumulator.read_totals(self.rows.clone());

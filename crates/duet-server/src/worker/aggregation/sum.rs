@@ -12,14 +12,16 @@ use super::segment_keys::SegmentKeys;
 
 pub(super) struct Sum {
     pub(super) accumulator: Accumulator,
+    /// The rows of the layout's range.
+    rows: Range<u32>,
     pub(super) multiset_hash: MultisetHash,
     pub(super) multiset_key: Secret,
 }
 
 impl Sum {
-    pub(super) fn new(layout: Arc<Layout>, multiset_key: Secret) -> Result<Self> {
+    pub(super) fn new(layout: Arc<Layout>, rows: Range<u32>, multiset_key: Secret) -> Result<Self> {
         let accumulator = Accumulator::new(layout).context("cannot allocate an accumulator")?;
-        Ok(Self { accumulator, multiset_hash: MultisetHash::default(), multiset_key })
+        Ok(Self { accumulator, rows, multiset_hash: MultisetHash::default(), multiset_key })
     }
 
     /// Counts `batches` as added or subtracted, and returns their keys for the caller to evaluate.
@@ -39,13 +41,19 @@ impl Sum {
         batches.into_iter().flat_map(record_batch).collect()
     }
 
-    pub(super) fn get_widths(&self, rows: Range<u32>) -> &[Option<Width>] {
-        &self.accumulator.get_layout().get_widths()[rows.start as usize..rows.end as usize]
+    /// Returns the widths of `rows`, unless some are outside the accumulator's range.
+    pub(super) fn get_widths(&self, rows: Range<u32>) -> Option<&[Option<Width>]> {
+        let offset = rows.start.checked_sub(self.rows.start)? as usize;
+        self.accumulator.get_layout().get_widths().get(offset..offset + rows.len())
     }
 
     /// Returns whether `other` sums the same uploads, but has another value in one of the `rows` that both have.
     pub(super) fn contradicts_sum(&self, other: &Self, rows: Range<u32>) -> bool {
-        let widths = self.get_widths(rows.clone()).iter().zip(other.get_widths(rows.clone()));
+        let widths = self
+            .get_widths(rows.clone())
+            .into_iter()
+            .flatten()
+            .zip(other.get_widths(rows.clone()).into_iter().flatten());
         let mut common_rows = rows.zip(widths).filter_map(|(row, (left, right))| Some((row, (*left)?, (*right)?)));
         self.multiset_hash == other.multiset_hash
             && common_rows.any(|(row, own_width, other_width)| {

@@ -1,5 +1,6 @@
 //! Which versions are published, and which of them this worker has in memory.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,9 +104,10 @@ impl ServingTables {
         self.loaded.borrow().last().map(|table| table.locations.version.clone())
     }
 
-    /// Returns the widths of the newest loaded version, once that is `min_version` or a later one.
-    pub(crate) async fn wait_for_widths(&self, min_version: Version) -> VersionWidths {
-        wait_for_value(&self.widths, |widths| widths.clone().filter(|widths| widths.version >= min_version)).await
+    /// Returns the widths of the newest loaded version, once that is `min_version` or a later one and has `rows`.
+    pub(crate) async fn wait_for_widths(&self, min_version: Version, rows: Range<u32>) -> VersionWidths {
+        let is_expected = |widths: &VersionWidths| widths.version >= min_version && widths.rows == rows;
+        wait_for_value(&self.widths, |widths| widths.clone().filter(is_expected)).await
     }
 
     /// Waits a little until `min_version` or a later one is loaded.
@@ -154,7 +156,8 @@ impl ServingTables {
         let shards = Vec::from_iter(table.shards.iter().filter_map(|shard| shard.widths.get()));
         let rounds = [0, 1].map(|offset| RowWidths::concatenate(shards.iter().map(|widths| &widths[offset])));
         let checked_rows = Arc::new(table.list_checked_rows());
-        self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rounds, checked_rows }));
+        let rows = self.evaluator.get_range().rows();
+        self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rows, rounds, checked_rows }));
         self.loaded.send_modify(|loaded| loaded.push(table));
     }
 

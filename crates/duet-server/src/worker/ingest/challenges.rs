@@ -1,4 +1,4 @@
-//! Derives the challenges of an upload's two checks from its base version, and starts this operator's half of them.
+//! Derives the challenges of an upload's two checks from its base version, and computes one range's terms in them.
 //!
 //! The phone deals the randomness that masks the messages, and deals it once. An upload must therefore meet the same
 //! challenges at every worker and in every attempt, so they depend on nothing but co-signed facts about its base version.
@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use duet_control::RangeId;
 use duet_control::aggregation::UploadSet;
-use duet_dpf::{Challenge, CheckState, RangeChallenge};
-use duet_ledger::SegmentId;
+use duet_dpf::{Challenge, Evaluator, PartialCheck, RangeChallenge};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{MutableParameters, Request, Round, Version, WorkerSecrets};
 use parking_lot::Mutex;
@@ -20,12 +20,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
-use crate::api::SecretShare;
+use super::delegation::Shares;
 use crate::worker::aggregation::{Challenges, SegmentKeys};
 use crate::worker::compute::Priority;
 use crate::{Failure, Segment};
 
-/// The current verify key and the one before it. Each table has 8 bytes a row.
+/// The current verify key and the one before it. Each table has 8 bytes for each row of this worker's range.
 const MAX_SPARSITY_CHALLENGES: usize = 2;
 /// Each has about 130 KB, and 4 bytes for each public checked row. An older one takes about 1 ms to derive again.
 const MAX_RANGE_CHALLENGES: usize = 8;
@@ -35,14 +35,14 @@ const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The recent challenges of both checks.
 #[derive(Default)]
 pub(super) struct ChallengeCaches {
-    /// By the index of the verify key.
-    sparsity: Cache<u64, Challenge, MAX_SPARSITY_CHALLENGES>,
+    /// By the index of the verify key and this worker's range.
+    sparsity: Cache<(u64, RangeId), Challenge, MAX_SPARSITY_CHALLENGES>,
     /// By the base version and its encoded parameters. A helper's status can show a change whose block is then voided.
     range: Cache<(Version, Vec<u8>), RangeChallenge, MAX_RANGE_CHALLENGES>,
 }
 
 impl ChallengeCaches {
-    fn clear(&self) {
+    pub(super) fn clear(&self) {
         self.sparsity.0.lock().clear();
         self.range.0.lock().clear();
     }
@@ -72,14 +72,15 @@ impl<K: Ord, V, const N: usize> Cache<K, V, N> {
 
 impl Ingest {
     /// Decodes the key of each upload of `segment` that has one of `shares`.
-    pub(super) async fn decode_keys(
+    async fn decode_keys(
         self: &Arc<Self>,
         segment: &Segment,
-        shares: Vec<Option<SecretShare>>,
+        shares: Shares,
+        evaluator: Arc<Evaluator>,
     ) -> Result<SegmentKeys, Failure> {
         let segment = segment.clone();
         let decode = move |ingest: &Self| {
-            let (catalog, party) = (ingest.evaluator.catalog(), ingest.identity.party);
+            let (catalog, party) = (evaluator.catalog(), ingest.identity.party);
             let uploads = segment.split_uploads(&ingest.identity.deployment)?;
             ensure!(
                 shares.len() == uploads.len(),
@@ -89,7 +90,10 @@ impl Ingest {
             );
             let keys = shares.par_iter().zip(uploads).map(|(share, upload)| {
                 let public_share = &upload[Request::locate_update_share(catalog)];
-                share.as_ref().map(|share| share.decode_key(catalog, party, public_share)).transpose()
+                share
+                    .as_ref()
+                    .map(|(_, share)| share.decode_key(evaluator.get_range(), party, public_share))
+                    .transpose()
             });
             Ok(SegmentKeys::new(keys.collect::<Result<_, _>>()?, &ingest.faults))
         };
@@ -97,37 +101,46 @@ impl Ingest {
         keys.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))
     }
 
-    /// Starts the checks of each open key of `segment`, and evaluates the keys into the accumulator of `round`.
-    /// `base_versions` and the result have one element for each upload.
-    pub(super) async fn start_checks(
+    /// Evaluates the uploads of `segment` that have `shares` into the accumulator of `round`. Returns their keys, and the terms
+    /// of `range` in the checks of each.
+    pub(super) async fn check_range(
         self: &Arc<Self>,
-        (segment, keys): (SegmentId, &SegmentKeys),
-        base_versions: &[Option<Version>],
+        segment: &Segment,
+        shares: Shares,
+        range: RangeId,
         round: Option<Round>,
-    ) -> Result<Vec<Option<CheckState>>, Failure> {
+    ) -> Result<(SegmentKeys, Vec<PartialCheck>), Failure> {
+        let evaluator = self.get_evaluator(range)?;
+        let base_versions = shares.iter().enumerate().filter_map(|(index, share)| Some((index, share.as_ref()?.0)));
+        let base_versions = Vec::from_iter(base_versions);
+        let keys = self.decode_keys(segment, shares, evaluator.clone()).await?;
         let mut groups = BTreeMap::new();
-        for (index, version) in
-            base_versions.iter().enumerate().filter_map(|(index, version)| Some((index, (*version)?)))
-        {
-            let sparsity = self.get_sparsity_challenge(version).await?;
+        for (index, version) in base_versions {
+            let sparsity = self.get_sparsity_challenge(version, range).await?;
             let (mask, challenges) = groups
                 .entry(WorkerSecrets::get_verify_key_index(version))
-                .or_insert((0, Challenges { sparsity, range: Vec::new() }));
+                .or_insert((0, Challenges { evaluator: evaluator.clone(), sparsity, range: Vec::new() }));
             *mask |= 1 << index;
             challenges.range.push(self.get_range_challenge(version).await?);
         }
         // An accumulator takes all keys of a segment in one pass, and a pass has one sparsity challenge.
         let round = round.filter(|_| groups.len() == 1);
-        let mut checks = vec![None; base_versions.len()];
+        let mut all_parts = BTreeMap::new();
         for (mask, challenges) in groups.into_values() {
-            let uploads = UploadSet { segment, mask };
-            let states = self.first_pass.check_uploads(round, challenges, uploads, keys.clone()).await;
+            let uploads = UploadSet { segment: segment.id, mask };
+            let parts = self.first_pass.check_uploads(round, challenges, uploads, keys.clone()).await;
             // The error may be that of a damaged challenge.
-            let states = states.inspect_err(|_| self.challenges.clear());
-            let states = states.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))?;
-            uploads.list_indices().zip(states).for_each(|(index, state)| checks[index] = Some(state));
+            let parts = parts.inspect_err(|_| self.challenges.clear());
+            let parts = parts.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))?;
+            all_parts.extend(uploads.list_indices().zip(parts));
         }
-        Ok(checks)
+        Ok((keys, all_parts.into_values().collect()))
+    }
+
+    pub(super) fn get_evaluator(&self, range: RangeId) -> Result<Arc<Evaluator>, Failure> {
+        self.evaluators
+            .get_evaluator(range)
+            .map_err(|error| Failure::from_outage("a worker cannot check uploads", error))
     }
 
     /// Returns the fingerprint of the range challenge of each of `versions`.
@@ -142,10 +155,18 @@ impl Ingest {
         Ok(fingerprints)
     }
 
-    pub(super) async fn get_sparsity_challenge(self: &Arc<Self>, version: Version) -> Result<Arc<Challenge>, Failure> {
+    /// Keeps only the challenges of this worker's own range.
+    pub(super) async fn get_sparsity_challenge(
+        self: &Arc<Self>,
+        version: Version,
+        range: RangeId,
+    ) -> Result<Arc<Challenge>, Failure> {
         let verify_key = self.keyring.get_secrets()?.derive_verify_key(&self.identity.deployment, version);
-        let prepare = move |ingest: &Self| Arc::new(ingest.evaluator.prepare_challenge(&verify_key.0));
-        let cell = self.challenges.sparsity.get_cell(WorkerSecrets::get_verify_key_index(version));
+        let (evaluator, own_range) = (self.get_evaluator(range)?, self.view.get_range());
+        let prepare = move |_: &Self| Arc::new(evaluator.prepare_challenge(&verify_key.0));
+        self.challenges.sparsity.0.lock().retain(|(_, cached_range), _| *cached_range == own_range);
+        let key = (WorkerSecrets::get_verify_key_index(version), range);
+        let cell = if range == own_range { self.challenges.sparsity.get_cell(key) } else { Cell::default() };
         Ok(cell.get_or_init(|| self.compute.run_with(self, Priority::Check, prepare)).await.clone())
     }
 
@@ -182,14 +203,15 @@ impl Ingest {
         let public_rows = if parameters.get_range_limits().is_none() || parameters.is_every_row_checked() {
             Vec::new()
         } else {
-            let public_rows = timeout_at(deadline, self.widths.wait_for_checked_rows(version)).await.map_err(|_| {
+            let public_rows = timeout_at(deadline, self.widths.gather_checked_rows(version)).await.map_err(|_| {
                 Failure::new(ErrorCode::UnknownVersion, format!("a worker has not loaded version {version}"))
             })?;
-            public_rows.ok_or_else(|| create_late_check_failure(version))?
+            public_rows?.ok_or_else(|| create_late_check_failure(version))?
         };
         let secret = self.keyring.get_secrets()?.derive_range_secret(&self.identity.deployment, version);
-        let derive =
-            move |ingest: &Self| parameters.create_range_challenge(ingest.evaluator.catalog(), &secret.0, public_rows);
+        let derive = move |ingest: &Self| {
+            parameters.create_range_challenge(ingest.identity.deployment.get_catalog(), &secret.0, public_rows)
+        };
         Ok(Arc::new(self.compute.run_with(self, Priority::Check, derive).await))
     }
 }
@@ -206,9 +228,9 @@ mod tests {
     #[test]
     fn old_base_versions_do_not_evict_the_newest_challenge() {
         let cache = ChallengeCaches::default().sparsity;
-        let newest = cache.get_cell(10_000);
-        (0..10_000).for_each(|index| _ = cache.get_cell(index));
-        assert!(Arc::ptr_eq(&newest, &cache.get_cell(10_000)));
+        let newest = cache.get_cell((10_000, RangeId::WHOLE));
+        (0..10_000).for_each(|index| _ = cache.get_cell((index, RangeId::WHOLE)));
+        assert!(Arc::ptr_eq(&newest, &cache.get_cell((10_000, RangeId::WHOLE))));
         assert_eq!(cache.0.lock().len(), MAX_SPARSITY_CHALLENGES);
     }
 }

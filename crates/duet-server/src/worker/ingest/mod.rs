@@ -1,4 +1,4 @@
-//! The path of an upload: `upload`, `screening`, `delegation` and `ack` on the leader, `relay` on the helper, and `challenges`,
+//! The path of an upload: `upload`, `screening` and `ack` on the leader, `relay` on the helper, and `delegation`, `challenges`,
 //! `transcript` and `rejection` on both.
 
 mod ack;
@@ -16,7 +16,6 @@ mod upload;
 
 use std::sync::Arc;
 
-use duet_dpf::Evaluator;
 use duet_ledger::AckedBlocks;
 use duet_protocol::Party;
 use duet_transport::Router;
@@ -29,7 +28,7 @@ use crate::api::GetBacklog;
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
 use crate::worker::admission::AdmissionControl;
-use crate::worker::aggregation::{Aggregator, FirstPass, WidthLoader};
+use crate::worker::aggregation::{Aggregator, Evaluators, FirstPass, WidthLoader};
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
 use crate::worker::keyring::Keyring;
@@ -44,7 +43,7 @@ use crate::worker::{Identity, Shared, route};
 /// Takes uploads from phones to the ledger.
 pub(crate) struct Ingest {
     identity: Arc<Identity>,
-    evaluator: Arc<Evaluator>,
+    evaluators: Arc<Evaluators>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     recorder: Arc<LedgerRecorder>,
@@ -72,7 +71,7 @@ impl Ingest {
         let (queue, batches) = create_queue(&shared.admission.upload_window);
         Self {
             identity: shared.identity.clone(),
-            evaluator: shared.evaluator.clone(),
+            evaluators: aggregator.evaluators.clone(),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             recorder: shared.recorder.clone(),
@@ -100,10 +99,12 @@ impl Ingest {
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let router = route(self, Self::handle_search_list)
+            .merge(route(self, Self::handle_evaluate_segment))
             .merge(route(self, Self::handle_repeat_check))
+            .merge(route(self, Self::handle_repeat_range_check))
             .merge(route(self, Self::handle_get_backlog));
         match self.identity.party {
-            Party::Leader => router.merge(route(self, Self::handle_evaluate_segment)),
+            Party::Leader => router,
             Party::Helper => router
                 .merge(route(self, Self::handle_relay_segment))
                 .merge(route(self, Self::handle_take_levels))

@@ -3,27 +3,28 @@
 //! A rejection tells the phone that its upload is never applied. A memory error in one worker could otherwise reject an
 //! upload of which another copy is in a round, or soon will be. Each operator confirms the hash of the whole transcript, and
 //! the leader compares the two, so a message that is damaged after its transfer rejects nobody either.
+//!
+//! A repetition has each range computed by another worker than the first time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use duet_control::{CheckOutcome, Event, WorkerId, WorkerInfo};
+use anyhow::{Result, ensure};
+use duet_control::{CheckOutcome, Event, RangeId, WorkerId, WorkerInfo};
+use duet_dpf::{PartialCheck, UpdateKey};
 use duet_protocol::http::{ErrorCode, Outcome};
-use duet_protocol::{Digest, Party, Payload, Request, RequestKind};
+use duet_protocol::{Digest, Party, Payload, Request, RequestKind, Version, encode, hash_bytes};
 use duet_transport::Side;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::Ingest;
+use super::delegation::StartedCheck;
 use crate::Failure;
-use crate::api::{CheckTranscript, RepeatCheck};
+use crate::api::{CheckTranscript, RepeatCheck, RepeatRangeCheck, RepeatedCheck};
 use crate::worker::compute::Priority;
 use crate::worker::keyring::{Keyring, OpenedUpload, Token};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// The hash of a transcript if there is one, or why the upload does not open.
-type CheckResult = Result<Option<Digest>, Failure>;
 
 impl Ingest {
     /// Authenticates and opens `requests`. A failure that would reject an upload is confirmed first.
@@ -38,22 +39,23 @@ impl Ingest {
             if let (Err(failure), Some(request)) = (&result, request)
                 && failure.code.get_outcome() == Outcome::Rejected
             {
-                self.confirm_result(self.identity.id, &request, None, Err(failure.clone())).await?;
+                self.confirm_result(&request, None, Vec::new(), RepeatedCheck::new(Err(failure.clone()), &[])).await?;
             }
             result
         };
         join_all(opened.into_iter().zip(copies).map(confirm).collect::<Vec<_>>()).await
     }
 
-    /// Confirms the messages of `checker` in each of the `failed` checks.
+    /// Confirms this operator's messages in each of the `failed` checks.
     pub(super) async fn confirm_checks(
         &self,
-        checker: WorkerId,
-        failed: Vec<(&Request, CheckTranscript)>,
+        failed: Vec<(&Request, &StartedCheck, CheckTranscript)>,
     ) -> Result<(), Failure> {
-        let confirm = async |(request, transcript): (&Request, CheckTranscript)| {
+        let confirm = async |(request, check, transcript): (&Request, &StartedCheck, CheckTranscript)| {
             let (outcome, hash) = (transcript.get_outcome(), transcript.compute_hash());
-            self.confirm_result(checker, request, Some(Box::new(transcript)), Ok(Some(hash))).await?;
+            let checkers = check.parts.iter().map(|(range, worker, _)| (*range, *worker)).collect();
+            let result = RepeatedCheck::new(Ok(Some(hash)), &check.parts);
+            self.confirm_result(request, Some(Box::new(transcript)), checkers, result).await?;
             self.metrics.record_failed_check(if outcome == CheckOutcome::OutOfRange { "range" } else { "sparsity" });
             Ok(())
         };
@@ -62,8 +64,56 @@ impl Ingest {
 
     pub(super) async fn handle_repeat_check(
         self: Arc<Self>,
-        RepeatCheck { upload, transcript }: RepeatCheck,
-    ) -> Result<CheckResult> {
+        RepeatCheck { upload, transcript, checkers }: RepeatCheck,
+    ) -> Result<RepeatedCheck> {
+        let ((version, key), transcript) = match (self.open_key(upload.clone()).await?, transcript) {
+            (Ok(opened), Some(transcript)) => (opened, transcript),
+            (result, _) => return Ok(RepeatedCheck::new(result.map(|_| None), &[])),
+        };
+        // This worker's result then replaces the first in the vote, so it may repeat its own terms.
+        let is_first_voter = checkers.first().is_some_and(|(_, checker)| *checker == self.identity.id);
+        let repeat_range = async |(range, checker): (RangeId, WorkerId)| {
+            let workers = match is_first_voter && checker == self.identity.id {
+                true => Vec::new(),
+                false => self.list_repeaters(range, checker)?,
+            };
+            if workers.is_empty() {
+                return Ok((range, self.identity.id, self.check_key(version, key.clone(), range).await?));
+            }
+            let request = RepeatRangeCheck { upload: upload.clone(), range };
+            let (worker, part) = self.network.call_hedged(Side::Own, &workers, request).await?;
+            anyhow::Ok((range, worker, part))
+        };
+        let check = StartedCheck::combine(try_join_all(Vec::from_iter(checkers.into_iter().map(repeat_range))).await?)?;
+        let hash = transcript.recompute(self.identity.party, &check.state)?.compute_hash();
+        Ok(RepeatedCheck::new(Ok(Some(hash)), &check.parts))
+    }
+
+    pub(super) async fn handle_repeat_range_check(
+        self: Arc<Self>,
+        RepeatRangeCheck { upload, range }: RepeatRangeCheck,
+    ) -> Result<Result<PartialCheck, Failure>> {
+        let (version, key) = self.open_key(upload).await??;
+        Ok(Ok(self.check_key(version, key, range).await?))
+    }
+
+    /// Returns the workers other than `checker` to ask for the terms of `range`, or none if this one should compute them.
+    fn list_repeaters(&self, range: RangeId, checker: WorkerId) -> Result<Vec<WorkerInfo>> {
+        let is_checker = checker == self.identity.id;
+        if !is_checker && range == self.view.get_range() {
+            return Ok(Vec::new());
+        }
+        let mut workers =
+            self.network.list_neighbors(Side::Own, |member| member.id != checker && member.range == range);
+        if workers.is_empty() && is_checker {
+            workers = self.network.list_neighbors(Side::Own, |_| true);
+            ensure!(!workers.is_empty(), "no other worker can repeat the check of range {range}");
+        }
+        Ok(workers)
+    }
+
+    /// Returns the base version and the key of `upload`, or why it does not open.
+    async fn open_key(self: &Arc<Self>, upload: Payload) -> Result<Result<(Version, Arc<UpdateKey>), Failure>> {
         let decode = if self.identity.party == Party::Leader { Request::decode } else { Request::decode_stored };
         let request = decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
         // If the caller has damaged the bytes since it authenticated them, this result outvotes its own.
@@ -72,45 +122,60 @@ impl Ingest {
         }
         let opening_key = self.keyring.get_opening_key(request.get_key_id(self.identity.party)).await?;
         let (party, version) = (self.identity.party, request.get_header().version);
-        let open = move |ingest: &Self| request.open_update(ingest.evaluator.catalog(), party, &opening_key);
-        let (key, transcript) = match (self.compute.run_with(&self, Priority::Check, open).await, transcript) {
-            (Ok(key), Some(transcript)) => (key, transcript),
-            (result, _) => return Ok(result.map(|_| None).map_err(Failure::from)),
-        };
-        let (sparsity, range) = (self.get_sparsity_challenge(version).await?, self.get_range_challenge(version).await?);
-        let check = move |ingest: &Self| {
-            let check = ingest.evaluator.check_keys(&sparsity, &[(&key, &range)], None)?.remove(0);
-            anyhow::Ok(transcript.recompute(party, &check)?)
-        };
-        Ok(Ok(Some(self.compute.run_with(&self, Priority::Check, check).await?.compute_hash())))
+        let open =
+            move |ingest: &Self| request.open_update(ingest.identity.deployment.get_catalog(), party, &opening_key);
+        let key = self.compute.run_with(self, Priority::Check, open).await;
+        Ok(key.map(|key| (version, Arc::new(key))).map_err(Failure::from))
     }
 
-    /// Returns a refusal unless a worker other than `checker` also computes `result` for `request`.
+    async fn check_key(
+        self: &Arc<Self>,
+        version: Version,
+        key: Arc<UpdateKey>,
+        range: RangeId,
+    ) -> Result<PartialCheck> {
+        let (evaluator, sparsity) = (self.get_evaluator(range)?, self.get_sparsity_challenge(version, range).await?);
+        let range_challenge = self.get_range_challenge(version).await?;
+        let check = move || evaluator.check_range(&sparsity, &[(&key, &range_challenge)], None);
+        Ok(self.compute.run(Priority::Check, check).await?.remove(0))
+    }
+
+    /// Returns a refusal unless workers other than the `checkers` of each range also compute `result` for `request`.
     async fn confirm_result(
         &self,
-        checker: WorkerId,
         request: &Request,
         transcript: Option<Box<CheckTranscript>>,
-        result: CheckResult,
+        checkers: Vec<(RangeId, WorkerId)>,
+        result: RepeatedCheck,
     ) -> Result<(), Failure> {
         let own_id = self.identity.id;
-        let neighbors = self.network.list_neighbors(Side::Own, |member| member.id != checker);
+        let first_voter = checkers.first().map_or(own_id, |(_, checker)| *checker);
+        let neighbors = self.network.list_neighbors(Side::Own, |member| member.id != first_voter);
         let mut candidates: Vec<_> =
-            neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id, checker]).collect();
+            neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id, first_voter]).collect();
         candidates.dedup();
         let repeat_check = async |worker: WorkerId| {
-            let call = RepeatCheck { upload: Payload(request.as_bytes().clone()), transcript: transcript.clone() };
+            let upload = Payload(request.as_bytes().clone());
+            let call = RepeatCheck { upload, transcript: transcript.clone(), checkers: checkers.clone() };
             Ok(self.network.call_worker(Side::Own, worker, call, CALL_TIMEOUT).await?)
         };
-        let known = Some((checker, result.clone()));
-        match self
-            .voting
-            .decide_result(known, &candidates, repeat_check, |worker, _, _| Event::WrongCheck(worker))
-            .await
-        {
+        let find_wrong_worker = |voter, wrong: &RepeatedCheck, right: &RepeatedCheck| {
+            let part = wrong.parts.iter().zip(&right.parts).find(|((_, wrong), (_, right))| wrong != right);
+            // If all terms were right, the error is in the messages that were computed from them.
+            let combiner = if *wrong == result { own_id } else { voter };
+            Event::WrongCheck(part.map_or(combiner, |((worker, _), _)| *worker))
+        };
+        let known = Some((first_voter, result.clone()));
+        match self.voting.decide_result(known, &candidates, repeat_check, find_wrong_worker).await {
             Ok(agreed) if agreed == result => Ok(()),
             Ok(_) => Err(Failure::new(ErrorCode::Unavailable, "a worker has made an error in checking an upload")),
             Err(error) => Err(Failure::from_outage("no second worker can confirm that an upload is invalid", error)),
         }
+    }
+}
+
+impl RepeatedCheck {
+    fn new(result: Result<Option<Digest>, Failure>, parts: &[(RangeId, WorkerId, PartialCheck)]) -> Self {
+        Self { result, parts: parts.iter().map(|(_, worker, part)| (*worker, hash_bytes(&encode(part)))).collect() }
     }
 }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::CLAIM_LIFETIME;
-use duet_control::{CheckOutcome, MAX_EPOCH_LEAD};
-use duet_dpf::CheckState;
+use duet_control::{CheckOutcome, MAX_EPOCH_LEAD, RangeId};
 use duet_ledger::{BlobId, CheckedUpload, Receipt, SegmentId};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{DeviceId, Request, RequestKind, Signed};
@@ -16,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Ingest;
+use super::delegation::{StartedCheck, StartedChecks};
 use crate::Failure;
 use crate::api::{CheckTranscript, FinishRelay, HelperMessage, Rejection, RelayResult, RelaySegment};
 use crate::worker::aggregation::SegmentKeys;
@@ -27,9 +27,10 @@ pub(super) struct PendingRelays(Mutex<BTreeMap<SegmentId, PendingRelay>>);
 
 struct PendingRelay {
     expiry_time: Instant,
-    keys: SegmentKeys,
+    /// See [`StartedChecks::own_keys`].
+    keys: Option<(RangeId, SegmentKeys)>,
     /// One element for each upload, with `None` for those that did not open.
-    uploads: Vec<Option<(Request, DeviceId, CheckState)>>,
+    uploads: Vec<Option<(Request, DeviceId, StartedCheck)>>,
 }
 
 impl Ingest {
@@ -55,28 +56,28 @@ impl Ingest {
             let requests =
                 self.keyring.decode_requests(RequestKind::Upload, uploads.into_iter().zip(tokens).collect()).await;
             let split = |opened: Result<_, Failure>| match opened {
-                Ok(OpenedUpload { request, device, secret_share }) => (Ok((request, device)), Some(secret_share)),
+                Ok(OpenedUpload { request, device, secret_share }) => {
+                    let base_version = request.get_header().version;
+                    (Ok((request, device)), Some((base_version, secret_share)))
+                }
                 Err(failure) => (Err(failure), None),
             };
             let (uploads, shares): (Vec<_>, _) = self.open_uploads(requests).await.into_iter().map(split).unzip();
-            let keys = self.decode_keys(&segment, shares).await?;
-            let get_version = |upload: &Result<(Request, _), _>| Some(upload.as_ref().ok()?.0.get_header().version);
-            let base_versions: Vec<_> = uploads.iter().map(get_version).collect();
-            let checks = self.start_checks((segment.id, &keys), &base_versions, round).await?;
-            Ok((keys, uploads.into_iter().zip(checks)))
+            Ok((uploads, self.start_checks(&segment, shares, round, None).await?))
         };
         let store = self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone());
-        Ok(tokio::try_join!(check, store).map(|((keys, uploads), ())| {
-            let split = |(upload, check): (Result<(Request, DeviceId), Failure>, Option<CheckState>)| match upload {
+        Ok(tokio::try_join!(check, store).map(|((uploads, StartedChecks { checks, own_keys: keys }), ())| {
+            let mut checks = checks.into_iter();
+            let split = |upload: Result<(Request, DeviceId), Failure>| match upload {
                 Ok((request, device)) => {
-                    let check = check.expect("each open key has a check");
-                    let message = HelperMessage::new(&check, fingerprints.get(&request.get_header().version));
+                    let check = checks.next().expect("each open key has a check");
+                    let message = HelperMessage::new(&check.state, fingerprints.get(&request.get_header().version));
                     let upload = message.is_ok().then_some((request, device, check));
                     (message, upload)
                 }
                 Err(failure) => (Err(failure), None),
             };
-            let (messages, uploads) = uploads.map(split).unzip();
+            let (messages, uploads) = uploads.into_iter().map(split).unzip();
             let (now, mut relays) = (Instant::now(), self.pending_relays.0.lock());
             relays.retain(|_, relay| now < relay.expiry_time);
             relays.insert(segment.id, PendingRelay { expiry_time: now + CLAIM_LIFETIME, keys, uploads });
@@ -101,11 +102,11 @@ impl Ingest {
         for (upload, leader_message) in uploads.iter().zip(leader_messages) {
             let mut rejection = None;
             let checked_upload = upload.as_ref().zip(leader_message).map(|((request, device, check), message)| {
-                let transcript = CheckTranscript::new(check, message)?;
+                let transcript = CheckTranscript::new(&check.state, message)?;
                 let CheckTranscript { helper_share, is_in_range, .. } = transcript;
                 if transcript.get_outcome() != CheckOutcome::Valid {
                     rejection = Some(Rejection { is_in_range, transcript_hash: transcript.compute_hash() });
-                    failed_checks.push((request, transcript));
+                    failed_checks.push((request, check, transcript));
                 }
                 let base_version = request.get_header().version;
                 Ok(CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share })
@@ -116,9 +117,9 @@ impl Ingest {
             }
             rejections.push(rejection);
         }
-        Ok(self.confirm_checks(self.identity.id, failed_checks).await.and_then(|()| {
+        Ok(self.confirm_checks(failed_checks).await.and_then(|()| {
             let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
-            self.first_pass.claim_segment(segment, keys);
+            keys.into_iter().for_each(|(range, keys)| self.first_pass.claim_segment(range, segment, keys));
             let receipt = Receipt { segment, uploads: checked_uploads };
             Ok(RelayResult {
                 receipt: Signed::new(&receipt_key, self.identity.deployment.get_id(), receipt),

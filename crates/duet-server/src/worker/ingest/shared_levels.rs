@@ -41,7 +41,7 @@ impl Ingest {
     }
 
     fn omit_levels(&self, mut relay: RelaySegment, jobs: &[Job]) -> RelaySegment {
-        let catalog = self.evaluator.catalog();
+        let catalog = self.identity.deployment.get_catalog();
         let levels = Request::locate_shared_levels(catalog);
         for (index, job) in jobs.iter().enumerate().rev() {
             let location = self.admission.lease_records.take_location(catalog, &job.request);

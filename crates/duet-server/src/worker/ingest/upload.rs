@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{CheckOutcome, TIMING, WorkerId, WorkerShortage};
-use duet_dpf::CheckState;
 use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{OutcomeQuery, Request, Version};
@@ -14,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
-use super::delegation::StartedChecks;
+use super::delegation::StartedCheck;
 use crate::api::{CheckTranscript, FinishRelay, HelperMessage, LeaderMessage, RelayResult, RelaySegment, Submit};
 use crate::primary::create_backoff;
 use crate::worker::admission::BatchPermit;
@@ -97,11 +96,13 @@ impl Ingest {
 
     pub(crate) async fn run_uploads(self: Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
-        let rows_per_thread = self.evaluator.catalog().row_count().div_ceil(self.compute.thread_count as u32);
-        let upload_count =
-            (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
-        let window = &self.admission.upload_window;
+        let (window, row_count) = (&self.admission.upload_window, self.identity.deployment.get_geometry().row_count);
         loop {
+            // The ranges evaluate a segment at the same time.
+            let thread_count = self.compute.thread_count as u32 * u32::from(self.view.get_range().count);
+            let rows_per_thread = row_count.div_ceil(thread_count);
+            let upload_count =
+                (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
             let get_linger = || self.view.get_batch_interval().max(window.get_saturated_linger(upload_count));
             let (jobs, permit) = batches.gather_batch(upload_count, get_linger).await?;
             // The screening and the submission each wait for half a batch interval at a gateway.
@@ -195,11 +196,11 @@ impl Ingest {
         &self,
         segment: SegmentId,
         jobs: &[Job],
-        (checker, checks): StartedChecks,
+        checks: Vec<StartedCheck>,
         (helper, helper_messages): (WorkerId, Vec<Result<HelperMessage, Failure>>),
     ) -> Result<StoredSegment, Failure> {
-        let answer = |(check, message): (&CheckState, &Result<_, _>)| {
-            message.as_ref().ok().map(|message| LeaderMessage::new(check, message)).transpose()
+        let answer = |(check, message): (&StartedCheck, &Result<_, _>)| {
+            message.as_ref().ok().map(|message| LeaderMessage::new(&check.state, message)).transpose()
         };
         let leader_messages = checks.iter().zip(&helper_messages).map(answer).collect::<Result<Vec<_>, _>>()?;
         let request = FinishRelay { segment, leader_messages: leader_messages.clone() };
@@ -242,12 +243,12 @@ impl Ingest {
                         "the operators disagree on the messages of a check",
                     ));
                 }
-                failed_checks.push((&jobs[index].request, transcript));
+                failed_checks.push((&jobs[index].request, &checks[index], transcript));
             }
             outcomes.push(Ok(outcome));
             leader_shares.push(outcome.create_leader_share(upload));
         }
-        self.confirm_checks(checker, failed_checks).await?;
+        self.confirm_checks(failed_checks).await?;
         Ok(StoredSegment { submission: Submission { receipt, leader_shares }, outcomes })
     }
 

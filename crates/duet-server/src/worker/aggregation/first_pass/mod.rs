@@ -1,4 +1,4 @@
-//! One in-memory accumulator for each round, with every row at its predicted width.
+//! One in-memory accumulator for each round, with every row of this worker's range at its predicted width.
 //!
 //! An upload is evaluated when it arrives, in the same tree expansion as its checks, unless its round cannot be
 //! predicted. It is then only checked, and its key is kept for a later pass. Accumulators are never stored. If one is lost,
@@ -14,14 +14,15 @@ use duet_control::aggregation::{
     AccumulatorReport, AccumulatorState, AggregationEvent, Assignment, CLAIM_LIFETIME, MultisetHash, UploadSet,
     VersionWidths,
 };
-use duet_control::{Event, WorkerId};
-use duet_dpf::{Challenge, CheckState, Evaluator, Layout, RangeChallenge, Sign};
+use duet_control::{Event, RangeId, WorkerId};
+use duet_dpf::{Challenge, Evaluator, Layout, PartialCheck, RangeChallenge, Sign};
 use duet_ledger::SegmentId;
-use duet_protocol::{Round, Version};
-use parking_lot::{Mutex, RwLock};
+use duet_protocol::{Geometry, Round, Version};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::evaluators::Evaluators;
 use super::segment_keys::{KeyLoader, LoadedKeys, SegmentKeys};
 use super::sum::Sum;
 use super::throughput::Throughput;
@@ -38,7 +39,8 @@ pub(super) type SharedSum = Arc<RwLock<Option<Sum>>>;
 
 pub(crate) struct FirstPass {
     id: WorkerId,
-    evaluator: Arc<Evaluator>,
+    geometry: Geometry,
+    evaluators: Arc<Evaluators>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     view: Arc<View>,
@@ -56,7 +58,10 @@ pub(crate) struct FirstPass {
 
 #[derive(Default)]
 struct State {
-    layouts: BTreeMap<Round, Arc<Layout>>,
+    /// That of the layouts, the accumulators and the throughput.
+    range: RangeId,
+    /// Each with the evaluator that has created it.
+    layouts: BTreeMap<Round, (Arc<Evaluator>, Arc<Layout>)>,
     rounds: BTreeMap<Round, RoundAccumulator>,
     arrivals: VecDeque<Arrival>,
     /// The keys of the segments that this worker has claimed, each until its expiry.
@@ -73,6 +78,8 @@ struct RoundAccumulator {
 
 /// What some uploads of one segment are checked against.
 pub(crate) struct Challenges {
+    /// Selects the range, and has prepared `sparsity`.
+    pub(crate) evaluator: Arc<Evaluator>,
     pub(crate) sparsity: Arc<Challenge>,
     /// One for each upload, in order.
     pub(crate) range: Vec<Arc<RangeChallenge>>,
@@ -85,14 +92,15 @@ struct Arrival {
     challenges: Challenges,
     uploads: UploadSet,
     keys: SegmentKeys,
-    response: oneshot::Sender<Result<Vec<CheckState>, duet_dpf::Error>>,
+    response: oneshot::Sender<Result<Vec<PartialCheck>, duet_dpf::Error>>,
 }
 
 impl FirstPass {
-    pub(super) fn new(shared: &Shared, loader: Arc<KeyLoader>) -> Self {
+    pub(super) fn new(shared: &Shared, evaluators: Arc<Evaluators>, loader: Arc<KeyLoader>) -> Self {
         Self {
             id: shared.identity.id,
-            evaluator: shared.evaluator.clone(),
+            geometry: shared.identity.deployment.get_geometry(),
+            evaluators,
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             view: shared.view.clone(),
@@ -107,46 +115,55 @@ impl FirstPass {
         }
     }
 
-    /// Starts the checks of each of `uploads`, and adds them to the accumulator of `round` if that is still open.
+    /// Computes one range's terms in the checks of each of `uploads`. It adds them to the accumulator of `round` if that round
+    /// is still open, and the range is still this worker's.
     pub(crate) async fn check_uploads(
         &self,
         round: Option<Round>,
         challenges: Challenges,
         uploads: UploadSet,
         keys: SegmentKeys,
-    ) -> Result<Vec<CheckState>> {
+    ) -> Result<Vec<PartialCheck>> {
         let (response, receiver) = oneshot::channel();
-        self.state.lock().arrivals.push_back(Arrival { round, challenges, uploads, keys, response });
+        self.lock_state().arrivals.push_back(Arrival { round, challenges, uploads, keys, response });
         self.work_signal.notify_one();
         Ok(receiver.await.context("the worker is stopping")??)
     }
 
-    /// Asks the primary for the batches of `segment`, and keeps its `keys` for them.
-    pub(crate) fn claim_segment(&self, segment: SegmentId, keys: SegmentKeys) {
+    /// Asks the primary for the batches of `segment` in `range`, and keeps its `keys` for them.
+    pub(crate) fn claim_segment(&self, range: RangeId, segment: SegmentId, keys: SegmentKeys) {
+        if range != self.view.get_range() {
+            return;
+        }
         self.push_event(AggregationEvent::Claimed(segment, keys.get_mask().count_ones()), false);
-        self.state.lock().claimed_keys.insert(segment, (Instant::now() + CLAIM_LIFETIME, keys));
+        self.lock_state().claimed_keys.insert(segment, (Instant::now() + CLAIM_LIFETIME, keys));
     }
 
     /// Returns the number of keys that wait to be added to an accumulator or subtracted from one.
     pub(crate) fn count_queued_keys(&self) -> usize {
-        let state = self.state.lock();
+        let state = self.lock_state();
         let count_keys = |sign| state.rounds.values().map(|round| round.state.count_queued_keys(sign)).sum::<usize>();
         count_keys(Sign::Plus) + count_keys(Sign::Minus)
     }
 
-    /// See [`Throughput::get_rate`].
+    /// See [`Throughput::get_rate`]. It is the rate for a range of the mean size, so that workers of all ranges compare.
     pub(crate) fn get_rate(&self) -> u32 {
-        self.state.lock().throughput.get_rate()
+        self.lock_state().throughput.get_rate()
     }
 
     /// Plans the passes of the two rounds whose widths a version fixes.
-    pub(super) async fn prepare_layouts(self: &Arc<Self>, VersionWidths { version, rounds, .. }: VersionWidths) {
+    pub(super) async fn prepare_layouts(self: &Arc<Self>, VersionWidths { version, rows, rounds, .. }: VersionWidths) {
+        let range = self.view.get_range();
+        let evaluator = self.evaluators.get_evaluator(range).ok();
+        let Some(evaluator) = evaluator.filter(|evaluator| evaluator.get_range().rows() == rows) else { return };
         let create_layouts = move |first_pass: &Self| {
             for (round, widths) in (version.0..).map(Round).zip(rounds) {
-                if !first_pass.state.lock().layouts.contains_key(&round) {
-                    let widths = widths.unpack(first_pass.evaluator.catalog().row_count() as usize);
-                    let layout = Arc::new(first_pass.evaluator.create_layout(widths));
-                    first_pass.state.lock().layouts.insert(round, layout);
+                if !first_pass.lock_state().layouts.contains_key(&round) {
+                    let layout = Arc::new(evaluator.create_layout(widths.unpack(rows.len())));
+                    let mut state = first_pass.lock_state();
+                    if state.range == range {
+                        state.layouts.insert(round, (evaluator.clone(), layout));
+                    }
                 }
             }
         };
@@ -156,7 +173,7 @@ impl FirstPass {
 
     pub(super) fn handle_assignment(self: &Arc<Self>, assignment: Assignment) {
         let Assignment { round, batch_index, uploads } = assignment;
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         let claimed_keys = state.take_claimed_keys(uploads);
         let accumulator = state.rounds.entry(round).or_default();
         if accumulator.state.handle_assignment(batch_index, uploads) {
@@ -173,14 +190,14 @@ impl FirstPass {
     /// Drops the accumulators of published rounds, and has the passes that the new status allows run.
     pub(super) fn handle_status(&self, next_version: Version) {
         let is_published = |round: Round| round.get_output_version() < next_version;
-        self.state.lock().layouts.retain(|round, _| !is_published(*round));
+        self.lock_state().layouts.retain(|round, _| !is_published(*round));
         self.discard_rounds(is_published);
         self.work_signal.notify_one();
     }
 
     /// Drops the accumulators of the rounds that satisfy `predicate`, and the events about them.
     pub(crate) fn discard_rounds(&self, predicate: impl Fn(Round) -> bool) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         state
             .rounds
             .extract_if(.., |round, _| predicate(*round))
@@ -199,7 +216,7 @@ impl FirstPass {
                 pending: accumulator.state.get_pending().iter().copied().collect(),
             }
         };
-        self.state.lock().rounds.iter().map(get_report).collect()
+        self.lock_state().rounds.iter().map(get_report).collect()
     }
 
     /// Discards the accumulator of `round` unless it holds exactly the uploads of `expected` once it is complete.
@@ -209,9 +226,9 @@ impl FirstPass {
         expected: MultisetHash,
     ) -> impl Future<Output = ()> + use<> {
         let count_batches = move |state: &State| state.rounds.get(&round).map(RoundAccumulator::count_batches);
-        let (this, batch_count) = (self.clone(), count_batches(&self.state.lock()));
+        let (this, batch_count) = (self.clone(), count_batches(&self.lock_state()));
         async move {
-            let is_pending = this.state.lock().rounds.get(&round).is_some_and(|accumulator| !accumulator.is_readable());
+            let is_pending = this.lock_state().rounds.get(&round).is_some_and(|accumulator| !accumulator.is_readable());
             if is_pending {
                 this.push_event(AggregationEvent::SubtractionPending(round), true);
             }
@@ -221,7 +238,7 @@ impl FirstPass {
             }
             let actual = sum.and_then(|sum| sum.try_read()?.as_ref().map(|sum| sum.multiset_hash));
             // After a further assignment the primary sends another hash, and after a publication it needs none.
-            let is_current = count_batches(&this.state.lock()) == batch_count;
+            let is_current = count_batches(&this.lock_state()) == batch_count;
             if is_current && actual != Some(expected) {
                 tracing::warn!(%round, "discarding an accumulator that does not hold the assigned uploads");
                 this.discard_rounds(|other| other == round);
@@ -235,7 +252,7 @@ impl FirstPass {
         loop {
             let completion = self.completion_signal.notified();
             {
-                let state = self.state.lock();
+                let state = self.lock_state();
                 let accumulator = state
                     .rounds
                     .get(&round)
@@ -250,13 +267,13 @@ impl FirstPass {
 
     /// Returns the accumulator of `round`, complete or not.
     pub(super) fn find_sum(&self, round: Round) -> Option<SharedSum> {
-        self.state.lock().rounds.get(&round).map(|accumulator| accumulator.sum.clone())
+        self.lock_state().rounds.get(&round).map(|accumulator| accumulator.sum.clone())
     }
 
     async fn load_batch(self: Arc<Self>, assignment: Assignment, sum: SharedSum) {
         let Assignment { round, batch_index, uploads } = assignment;
         let keys = self.loader.load_keys(uploads, None).await.and_then(LoadedKeys::into_current);
-        if let Some(accumulator) = self.state.lock().find_accumulator(round, &sum) {
+        if let Some(accumulator) = self.lock_state().find_accumulator(round, &sum) {
             if let Err(error) = &keys {
                 tracing::warn!(%round, batch_index, error = format!("{error:#}"), "cannot load a batch");
                 self.push_event(AggregationEvent::EvaluationFailed(round, batch_index), true);
@@ -265,6 +282,23 @@ impl FirstPass {
         }
         self.work_signal.notify_one();
         self.completion_signal.notify_waiters();
+    }
+
+    /// Locks the state, and first drops what it has of another range than this worker's.
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        let (mut state, range) = (self.state.lock(), self.view.get_range());
+        if std::mem::replace(&mut state.range, range) != range {
+            for (round, accumulator) in std::mem::take(&mut state.rounds) {
+                self.events.discard_round(round);
+                // A primary that knows of the change has had the batches discarded before it.
+                if accumulator.count_batches() > 0 {
+                    self.push_event(AggregationEvent::AccumulatorLost(round), true);
+                }
+            }
+            (state.layouts, state.throughput) = Default::default();
+            self.completion_signal.notify_waiters();
+        }
+        state
     }
 
     fn is_sealed(&self, round: Round) -> bool {

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::Event;
 use duet_control::aggregation::{AggregationEvent, CLAIM_LIFETIME, Change, UploadSet};
-use duet_dpf::{Accumulator, Error, Layout, Sign, UpdateKey};
+use duet_control::{Event, RangeId};
+use duet_dpf::{Accumulator, Error, Evaluator, Layout, Sign, UpdateKey};
 use duet_protocol::Round;
 use tokio::time::{Instant, timeout};
 
-use super::{Arrival, FirstPass, RoundAccumulator, SharedSum, State};
+use super::{Arrival, Challenges, FirstPass, RoundAccumulator, SharedSum, State};
 use crate::worker::aggregation::segment_keys::SegmentKeys;
 use crate::worker::aggregation::sum::Sum;
 use crate::worker::compute::Priority;
@@ -28,6 +28,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 struct Target {
     round: Round,
+    evaluator: Arc<Evaluator>,
     layout: Arc<Layout>,
     sum: SharedSum,
 }
@@ -35,7 +36,7 @@ struct Target {
 impl FirstPass {
     pub(crate) async fn run_passes(self: Arc<Self>) -> Result<()> {
         loop {
-            self.state.lock().claimed_keys.retain(|_, (expiry_time, _)| Instant::now() < *expiry_time);
+            self.lock_state().claimed_keys.retain(|_, (expiry_time, _)| Instant::now() < *expiry_time);
             if !(self.run_arrival_pass().await? | self.run_change_pass().await?) {
                 let _ = timeout(IDLE_INTERVAL, self.work_signal.notified()).await;
             }
@@ -45,10 +46,12 @@ impl FirstPass {
     /// Checks the oldest arrivals, and returns whether there were any.
     async fn run_arrival_pass(self: &Arc<Self>) -> Result<bool> {
         let (arrivals, target) = {
-            let mut state = self.state.lock();
+            let mut state = self.lock_state();
             let arrivals = state.take_arrivals();
             let Some(first) = arrivals.first() else { return Ok(false) };
-            let target = first.round.filter(|round| !self.is_sealed(*round)).and_then(|round| state.start_pass(round));
+            let has_own_range = first.challenges.evaluator.get_range().rows() == state.range.get_rows(self.geometry);
+            let round = first.round.filter(|round| has_own_range && !self.is_sealed(*round));
+            let target = round.and_then(|round| state.start_pass(round));
             (arrivals, target)
         };
         let pass_target = target.clone();
@@ -56,7 +59,8 @@ impl FirstPass {
             let check_keys = |keys: &[&UpdateKey], accumulator: Option<&mut Accumulator>| {
                 let range = arrivals.iter().flat_map(|arrival| &arrival.challenges.range).map(Arc::as_ref);
                 let keys = Vec::from_iter(keys.iter().copied().zip(range));
-                first_pass.evaluator.check_keys(&arrivals[0].challenges.sparsity, &keys, accumulator)
+                let Challenges { evaluator, sparsity, .. } = &arrivals[0].challenges;
+                evaluator.check_range(sparsity, &keys, accumulator)
             };
             let batches = arrivals.iter().map(|arrival| (arrival.uploads, &arrival.keys));
             let checks = match pass_target {
@@ -107,7 +111,7 @@ impl FirstPass {
             let kind = if sign == Sign::Plus { "addition" } else { "subtraction" };
             let batches = changes.iter().map(|change| (change.uploads, &change.keys));
             first_pass.evaluate_batches(&pass_target, kind, sign, batches, |keys, accumulator| {
-                first_pass.evaluator.accumulate(keys, sign, accumulator)
+                pass_target.evaluator.accumulate(keys, sign, accumulator)
             })
         };
         if let Err(error) = self.compute.run_with(self, Priority::Evaluation, evaluate).await? {
@@ -125,7 +129,7 @@ impl FirstPass {
 
     fn take_changes(&self) -> Option<(Target, Vec<Change<SegmentKeys>>)> {
         let (status, now) = (self.view.get_status().ok()?, self.start_time.elapsed());
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         let State { layouts, rounds, .. } = &mut *state;
         let poll_pass = |(&round, accumulator): (&Round, &mut RoundAccumulator)| {
             let changes =
@@ -147,9 +151,14 @@ impl FirstPass {
         kernel: impl FnOnce(&[&UpdateKey], &mut Accumulator) -> Result<T, Error>,
     ) -> Result<Result<T, Error>> {
         let mut locked_sum = target.sum.write();
+        let rows = target.evaluator.get_range().rows();
         let sum = match &mut *locked_sum {
             Some(sum) => sum,
-            empty => empty.insert(Sum::new(target.layout.clone(), self.keyring.get_secrets()?.derive_multiset_key())?),
+            empty => empty.insert(Sum::new(
+                target.layout.clone(),
+                rows.clone(),
+                self.keyring.get_secrets()?.derive_multiset_key(),
+            )?),
         };
         let keys = sum.record_batches(sign, batches);
         let start_time = Instant::now();
@@ -158,7 +167,9 @@ impl FirstPass {
             *locked_sum = None;
             return Ok(output);
         }
-        self.state.lock().throughput.record_pass(keys.len(), start_time.elapsed());
+        let range_count = RangeId::list_nonempty(self.view.get_range().count, self.geometry).count();
+        let relative_size = (rows.len() * range_count) as f64 / f64::from(self.geometry.row_count);
+        self.lock_state().throughput.record_pass(keys.len(), start_time.elapsed().div_f64(relative_size));
         self.faults.corrupt_bytes(MemoryRegion::Accumulator, sum.accumulator.as_bytes_mut());
         self.metrics.record_batch(kind, keys.len());
         self.metrics.evaluated_uploads.inc_by(if sign == Sign::Plus { keys.len() as u64 } else { 0 });
@@ -169,8 +180,8 @@ impl FirstPass {
     fn handle_damaged_key(&self, target: Option<&Target>, error: &Error) {
         tracing::warn!(%error, "discarding the results of a pass");
         self.events.push(Event::WrongCheck(self.id), false);
-        self.state.lock().claimed_keys.clear();
-        let is_current = |target: &&Target| self.state.lock().find_accumulator(target.round, &target.sum).is_some();
+        self.lock_state().claimed_keys.clear();
+        let is_current = |target: &&Target| self.lock_state().find_accumulator(target.round, &target.sum).is_some();
         if let Some(target) = target.filter(is_current) {
             self.discard_rounds(|round| round == target.round);
             self.push_event(AggregationEvent::AccumulatorLost(target.round), true);
@@ -179,7 +190,7 @@ impl FirstPass {
 
     /// Calls `record` unless the accumulator was discarded during the pass.
     fn end_pass(&self, target: &Target, record: impl FnOnce(&mut RoundAccumulator)) {
-        if let Some(accumulator) = self.state.lock().find_accumulator(target.round, &target.sum) {
+        if let Some(accumulator) = self.lock_state().find_accumulator(target.round, &target.sum) {
             accumulator.is_in_pass = false;
             record(accumulator);
         }
@@ -206,9 +217,9 @@ impl State {
 
     /// Returns `None` while the widths of `round` are not known.
     fn start_pass(&mut self, round: Round) -> Option<Target> {
-        let layout = self.layouts.get(&round)?.clone();
+        let (evaluator, layout) = self.layouts.get(&round)?.clone();
         let accumulator = self.rounds.entry(round).or_default();
         accumulator.is_in_pass = true;
-        Some(Target { round, layout, sum: accumulator.sum.clone() })
+        Some(Target { round, evaluator, layout, sum: accumulator.sum.clone() })
     }
 }
