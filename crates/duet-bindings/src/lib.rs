@@ -6,10 +6,12 @@
 extern crate self as uniffi;
 extern crate uniffi as real_uniffi;
 
+mod app_rule;
 mod calls;
 #[expect(unsafe_code, reason = "it wraps a function of the C interface")]
 mod ffi;
 mod home_screen;
+mod opt_out;
 mod options;
 mod ratings;
 
@@ -17,10 +19,11 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, Diagnosis, Error, ErrorCode, HomeScreen, PacingLimits, Recommender, VerifiedAck};
+use duet_client::{Connection, Diagnosis, Error, ErrorCode, HomeScreen, OpenSession, PacingLimits, Recommender, VerifiedAck};
 use real_uniffi::{deps, *};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 
+pub use self::app_rule::{FetchedRows, ModelRow};
 use self::calls::Calls;
 pub use self::calls::Cancellation;
 pub use self::home_screen::{CacheInfo, SimilarTrack};
@@ -51,6 +54,9 @@ struct Device {
     token: parking_lot::Mutex<Option<String>>,
     ratings: RatingStore,
     next_session_delay_ms: AtomicU64,
+    /// The last `fetch_rows`, until an upload uses it.
+    open_session: parking_lot::Mutex<Option<OpenSession>>,
+    opt_out_signal: Arc<Notify>,
 }
 
 #[derive(Clone)]
@@ -116,7 +122,7 @@ impl Phone {
     ) -> Result<SessionReport, DuetError> {
         let cancellation_delay_ms = self.cancellation_delay_ms;
         self.device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
-        let call = self.start_call(cancellation, async move |device| {
+        let call = self.start_upload_call(cancellation, async move |device| {
             let mut phone = device.lock_phone().await?;
             // A session that ended during the wait for the lock has stored its own delay.
             device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
@@ -137,7 +143,7 @@ impl Phone {
         self: Arc<Self>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<Option<Ack>, DuetError> {
-        self.start_call(cancellation, async |device| {
+        self.start_upload_call(cancellation, async |device| {
             let _call = device.ratings.track_call();
             Ok(device.lock_phone().await?.flush_outbox().await?.map(Ack::from))
         })
@@ -187,6 +193,8 @@ impl Phone {
             token: None.into(),
             ratings,
             next_session_delay_ms: AtomicU64::default(),
+            open_session: None.into(),
+            opt_out_signal: Arc::default(),
         };
         Ok(Arc::new(Self { device: Arc::new(device), calls, public_key, cancellation_delay_ms }))
     }
@@ -291,6 +299,9 @@ pub enum DuetError {
     /// The phone has no cache yet. Call `refresh_cache`.
     #[error(transparent)]
     RefreshRequired(Error),
+    /// The listener has opted out. Schedule no session until `opt_in`.
+    #[error(transparent)]
+    OptedOut(Error),
 }
 
 impl From<Error> for DuetError {
@@ -302,6 +313,8 @@ impl From<Error> for DuetError {
             (Some(Diagnosis::OutdatedSdk), _) => Self::OutdatedSdk(error),
             _ if error.requires_new_token() => Self::TokenRequired(error),
             _ if error.ends_upload() => Self::Rejected(error),
+            (_, Error::OptedOut) => Self::OptedOut(error),
+            (_, Error::OutboxFull) => Self::InvalidArgument(error),
             (_, Error::MissingCache) => Self::RefreshRequired(error),
             _ if error.get_code() == Some(ErrorCode::NoIndex) => Self::InvalidArgument(error),
             (_, Error::Storage(_)) => Self::Storage(error),

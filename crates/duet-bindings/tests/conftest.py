@@ -16,8 +16,17 @@ class Cluster:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"))
+
+
+@pytest.fixture(scope="session")
+def app_rule_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"), "--app-supplied-rule")
+
+
+def run_cluster(directory: Path, *extra_options: str) -> Iterator[Cluster]:
     """Publishes each upload as its own round."""
-    options = ["--rows=1000", "--round-size=1", "--workers=2", f"--data-dir={tmp_path_factory.mktemp('cluster')}"]
+    options = ["--rows=1000", "--round-size=1", "--workers=2", f"--data-dir={directory}", *extra_options]
     with subprocess.Popen(["duet", "local", *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None

@@ -45,6 +45,8 @@ pub enum Error {
     ReplacedIndex(Version),
     #[error("the outbox already holds an upload: call flush_outbox")]
     OutboxFull,
+    #[error("the listener has opted out: call opt_in")]
+    OptedOut,
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
     #[error("cannot read or write the phone's state: {0}")]

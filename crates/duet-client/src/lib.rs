@@ -22,7 +22,7 @@ pub use duet_protocol::{Deployment, MutableParameters, PublicKey, Round, UploadI
 pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{
-    CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, Phone, PhoneOptions, PreparedUpload, Recommender,
+    CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, OpenSession, Phone, PhoneOptions, PreparedUpload, Recommender,
     SessionKeys, SessionReport, TrainingInput, UpdateKeys,
 };
 pub use retry::RetryPolicy;

@@ -5,6 +5,8 @@ from ._generated.duet_sdk import (
     CacheInfo,
     Cancellation,
     DuetError,
+    FetchedRows,
+    ModelRow,
     PhoneOptions,
     Rating,
     SessionReport,
@@ -17,6 +19,7 @@ CancelledError = _variants["Cancelled"]
 CaptivePortalError = _variants["CaptivePortal"]
 InternalError = _variants["Internal"]
 InvalidArgumentError = _variants["InvalidArgument"]
+OptedOutError = _variants["OptedOut"]
 OutdatedDeploymentError = _variants["OutdatedDeployment"]
 OutdatedSdkError = _variants["OutdatedSdk"]
 RefreshRequiredError = _variants["RefreshRequired"]
@@ -33,8 +36,11 @@ __all__ = [
     "CancelledError",
     "CaptivePortalError",
     "DuetError",
+    "FetchedRows",
     "InternalError",
     "InvalidArgumentError",
+    "ModelRow",
+    "OptedOutError",
     "OutdatedDeploymentError",
     "OutdatedSdkError",
     "Phone",

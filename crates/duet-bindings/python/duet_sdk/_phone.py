@@ -18,6 +18,8 @@ from ._generated.duet_sdk import (
     CacheInfo,
     Cancellation,
     DuetError,
+    FetchedRows,
+    ModelRow,
     PhoneOptions,
     Rating,
     SessionReport,
@@ -74,6 +76,30 @@ class Phone(generated.Phone):
     async def flush_outbox(self, cancellation: Cancellation | None = None) -> Ack | None:  # type: ignore[override]
         """Delivers the upload of an interrupted session, if there is one."""
         return await self._run_call(super().flush_outbox, cancellation)
+
+    async def opt_out(self) -> None:  # type: ignore[override]
+        """Durably stops all uploads and discards the outbox. Sessions then raise `OptedOutError`."""
+        await self._run_call(super().opt_out)
+
+    async def opt_in(self) -> None:  # type: ignore[override]
+        """Reverses `opt_out`. No rating that the phone has contributed is counted again."""
+        await self._run_call(super().opt_in)
+
+    async def is_opted_out(self) -> bool:  # type: ignore[override]
+        """Returns whether `opt_out` is in force."""
+        return await self._run_call(super().is_opted_out)
+
+    async def fetch_rows(  # type: ignore[override]
+        self, rows: Iterable[int], cancellation: Cancellation | None = None
+    ) -> FetchedRows:
+        """Privately fetches up to 300 rows, once this phone's last upload is published."""
+        return await self._run_call(super().fetch_rows, list(rows), cancellation)
+
+    async def upload_rows(  # type: ignore[override]
+        self, updates: Iterable[ModelRow], cancellation: Cancellation | None = None
+    ) -> Ack:
+        """Adds `updates` to rows that the last `fetch_rows` requested, under `rule = "app_supplied"`."""
+        return await self._run_call(super().upload_rows, list(updates), cancellation)
 
     async def recommend(  # type: ignore[override]
         self, ratings: list[Rating] | None, candidates: list[int], count: int, cancellation: Cancellation | None = None

@@ -9,7 +9,7 @@ use duet_protocol::{OutcomeQuery, Round};
 
 use super::{Phone, wait_for_deadline};
 use crate::connection::read_unix_time;
-use crate::{Error, ErrorCode};
+use crate::{Connection, Error, ErrorCode};
 
 /// An upload that can no longer enter a round leaves the outbox once its outcome has been unavailable for this long.
 const MAX_STALE_AGE: Duration = Duration::from_hours(24);
@@ -34,7 +34,7 @@ impl Phone {
         // A new session may follow, and its start must not show the time of this write.
         self.draw_resume_time();
         self.tree_holder = None;
-        let (end_round, next_worker_url) = (self.get_end_round(query), self.connection.draw_worker_url());
+        let (end_round, next_worker_url) = (compute_end_round(&self.connection, query), self.connection.draw_worker_url());
         let abandoned_query = query.clone();
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;
@@ -54,7 +54,7 @@ impl Phone {
 
     /// Returns whether the outbox is to be abandoned, after the operators have failed to give its upload a verdict.
     pub(super) async fn record_unavailable_outcome(&mut self, query: &OutcomeQuery) -> Result<bool, Error> {
-        if self.request_latest_version().await < Some(self.get_end_round(query).get_input_version()) {
+        if self.request_latest_version().await < Some(compute_end_round(&self.connection, query).get_input_version()) {
             return Ok(false);
         }
         let unix_seconds = read_unix_time().as_secs();
@@ -63,12 +63,6 @@ impl Phone {
             Ok(start.is_some_and(|start| unix_seconds.abs_diff(start) >= MAX_STALE_AGE.as_secs()))
         });
         change.await
-    }
-
-    /// Returns the round after the last one that can hold the upload of `query`.
-    fn get_end_round(&self, query: &OutcomeQuery) -> Round {
-        let max_staleness = self.connection.get_deployment().get_parameters().max_staleness;
-        Round(query.base_version.0.saturating_add(max_staleness.into()))
     }
 
     async fn list_unacked_uploads(&self) -> Result<Vec<OutcomeQuery>, Error> {
@@ -92,4 +86,10 @@ impl Phone {
         });
         change.await
     }
+}
+
+/// Returns the round after the last one that can hold the upload of `query`.
+pub(super) fn compute_end_round(connection: &Connection, query: &OutcomeQuery) -> Round {
+    let max_staleness = connection.get_deployment().get_parameters().max_staleness;
+    Round(query.base_version.0.saturating_add(max_staleness.into()))
 }

@@ -1,11 +1,13 @@
 //! One device: its key, its token and its durable state.
 
+mod app_rule;
 mod budget;
 mod delivery;
 mod expiry;
 mod fetch;
 mod home_screen;
 mod lost_history;
+mod opt_out;
 mod outbox;
 mod pregenerated;
 mod recommendation;
@@ -26,6 +28,7 @@ use rand::SeedableRng;
 use rand::rngs::{ChaCha12Rng, SysRng};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::app_rule::OpenSession;
 use self::budget::SendBudget;
 pub use self::home_screen::{CacheInfo, HomeScreen};
 pub use self::outbox::PreparedUpload;

@@ -39,6 +39,8 @@ pub(super) struct State {
     pub awaits_ratings: bool,
     /// The highest version of the index seen. No refresh accepts a lower one.
     pub min_index_version: Version,
+    /// While this holds, the outbox stays empty.
+    pub is_opted_out: bool,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -98,6 +100,7 @@ impl State {
             unknown_end_round: Round::default(),
             awaits_ratings: false,
             min_index_version: Version::default(),
+            is_opted_out: false,
         }
     }
 

@@ -9,6 +9,7 @@ mod known_issues;
 mod links;
 mod lost_history;
 mod mock;
+mod opt_out;
 mod pacing;
 mod releases;
 mod send_limit;
