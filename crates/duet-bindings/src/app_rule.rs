@@ -68,6 +68,7 @@ impl Phone {
 
 fn convert_update(ModelRow { row, lanes }: ModelRow) -> Result<(u32, Row), Error> {
     let (lane_count, expected_count) = (lanes.len(), size_of::<Row>() / size_of::<i32>());
-    let create_error = |_| Error::InvalidArgument(format!("an update has {lane_count} lanes, expected {expected_count}"));
+    let create_error =
+        |_| Error::InvalidArgument(format!("an update has {lane_count} lanes, expected {expected_count}"));
     Ok((row, lanes.try_into().map_err(create_error)?))
 }

@@ -19,7 +19,9 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use duet_client::{Connection, Diagnosis, Error, ErrorCode, HomeScreen, OpenSession, PacingLimits, Recommender, VerifiedAck};
+use duet_client::{
+    Connection, Diagnosis, Error, ErrorCode, HomeScreen, OpenSession, PacingLimits, Recommender, VerifiedAck,
+};
 use real_uniffi::{deps, *};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 

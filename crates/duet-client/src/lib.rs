@@ -22,8 +22,8 @@ pub use duet_protocol::{Deployment, MutableParameters, PublicKey, Round, UploadI
 pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{
-    CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, OpenSession, Phone, PhoneOptions, PreparedUpload, Recommender,
-    SessionKeys, SessionReport, TrainingInput, UpdateKeys,
+    CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, OpenSession, Phone, PhoneOptions, PreparedUpload,
+    Recommender, SessionKeys, SessionReport, TrainingInput, UpdateKeys,
 };
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

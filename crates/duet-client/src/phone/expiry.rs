@@ -34,7 +34,8 @@ impl Phone {
         // A new session may follow, and its start must not show the time of this write.
         self.draw_resume_time();
         self.tree_holder = None;
-        let (end_round, next_worker_url) = (compute_end_round(&self.connection, query), self.connection.draw_worker_url());
+        let (end_round, next_worker_url) =
+            (compute_end_round(&self.connection, query), self.connection.draw_worker_url());
         let abandoned_query = query.clone();
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::budget::SendBudget;
 use super::delivery::Delivery;
+use super::opt_out::check_consent;
 use super::state::Outbox;
 use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
 use crate::connection::read_unix_time;
@@ -163,6 +164,7 @@ impl Phone {
         let (deployment, device_key) = (self.connection.derive_deployment(geometry)?, self.device_key.clone());
         let (tree, tree_holder) = tree.take_tree().unzip();
         let change = self.store.update(move |state| {
+            check_consent(state)?;
             if state.outbox.is_some() {
                 return Err(Error::OutboxFull);
             }

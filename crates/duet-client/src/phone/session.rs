@@ -7,6 +7,7 @@ use duet_model::{FetchedSelection, Gram, RowSelection, SessionInput, select_rows
 use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
+use super::opt_out::check_consent;
 use super::outbox::Draft;
 use super::validation::{check_row_indices, validate_ratings};
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
@@ -95,6 +96,7 @@ impl Phone {
 
     /// Returns the ack and, if the phone trained, the number of dropped rows.
     async fn deliver_update(&mut self, ratings: &[Rating]) -> Result<(VerifiedAck, Option<usize>), Error> {
+        self.store.read(|state| check_consent(&state)).await?;
         self.resume_sent_count().await?;
         let mut trained_drop_count = None;
         loop {

@@ -57,7 +57,7 @@ impl Phone {
         self.connection.get_deployment().get_parameters().apply_changes(changed_parameters).learning.rule
     }
 
-    async fn prepare_supplied_rows(
+    pub(super) async fn prepare_supplied_rows(
         &mut self,
         base: (Version, Option<Geometry>),
         tree: FetchedTree,

@@ -42,13 +42,28 @@ async fn a_listener_counts_once_whenever_the_opt_out_came() {
         }
         phone.opt_out().await.unwrap();
         phone.opt_in().await.unwrap();
-        cluster.lock().publish_version();
-        phone.run_session(&ratings).await.unwrap();
-        assert!(cluster.publish_rater_counts(&ratings).iter().all(|&count| count <= 1), "{step}");
         cluster.lock().publish_until_expiry();
-        for _ in 0..2 {
+        for _ in 0..3 {
             phone.run_session(&ratings).await.unwrap();
             assert_eq!(cluster.publish_rater_counts(&ratings), [1; 5], "{step}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_session_that_follows_at_once_repeats_no_rating_of_an_upload_whose_ack_was_lost() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(5));
+    let mut options = create_phone_options();
+    options.retry.timeout = Duration::ZERO;
+    let mut phone = open_phone_with(cluster.connect(), MemoryStorage::default(), options);
+    prepare_session(&mut phone, &ratings).await;
+    cluster.lock().faults.push_back(Fault::LostResponse);
+    phone.flush_outbox().await.unwrap_err();
+    phone.opt_out().await.unwrap();
+    phone.opt_in().await.unwrap();
+    cluster.lock().publish_version();
+    for _ in 0..20 {
+        phone.run_session(&ratings).await.unwrap();
+        assert_eq!(cluster.publish_rater_counts(&ratings), [1; 5]);
     }
 }
