@@ -31,8 +31,9 @@ mod timing;
 
 pub use clock::ClockEstimate;
 pub use cosigning::{
-    ApprovalSummary, ChangeStatus, Cosigner, Decision, LedgerOrigin, Objection, PeerStatus, Resolution,
-    ResolutionError, UnresolvedBlock, WithdrawalError, WorkerShortage, check_pause, list_block_blobs, may_be_acked,
+    ApprovalSummary, CatalogObstacle, ChangeStatus, Cosigner, Decision, LedgerOrigin, Objection, PeerStatus,
+    Resolution, ResolutionError, UnresolvedBlock, WithdrawalError, WorkerShortage, check_pause, list_block_blobs,
+    may_be_acked,
 };
 pub use device_limit::{CheckOutcome, DeviceLimiter};
 pub use directory::{Member, WorkerDirectory, WorkerId, WorkerInfo, WorkerRole, WorkerState, is_same_url};

@@ -275,10 +275,12 @@ pub struct BaseShard {
     pub has_unchecked_uploads: bool,
     /// The hash of the shard's part of the preceding version's reversal.
     pub reversal_hash: Option<Digest>,
-    /// The sequence number of the round's restore, and the hash of the shard's part of it.
-    pub restore: Option<(u64, Digest)>,
+    /// The origin of the round's restore or catalog update, which exclude each other, and the hash of the shard's part of it.
+    pub update: Option<(UpdateOrigin, Digest)>,
     /// The sequence number and the hash of the part whose rows replace those of `hash`, which are abandoned.
     pub replacement: Option<(u64, Digest)>,
+    /// The rows from this index on are unassigned in the next version.
+    pub assigned_row_count: u32,
 }
 
 /// The inputs of a shard that a growth adds, or whose bounds it changes. The `hash` of its [`BaseShard`] is theirs.
@@ -343,6 +345,8 @@ pub fn may_use_reserve(blob: &BlobId, next_version: Version) -> bool {
         | BlobId::ServingShard { version, .. }
         | BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), .. } => version >= next_version,
         BlobId::List { round, .. } => round.get_output_version() >= next_version,
-        BlobId::Segment(_) | BlobId::UpdatePart { origin: UpdateOrigin::Restore(_), .. } => false,
+        BlobId::Segment(_) | BlobId::UpdatePart { origin: UpdateOrigin::Restore(_) | UpdateOrigin::Catalog(_), .. } => {
+            false
+        }
     }
 }

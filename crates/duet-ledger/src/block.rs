@@ -10,7 +10,9 @@ use duet_protocol::{
 
 use crate::chain::Delta;
 use crate::format::v1;
-use crate::{Abandonment, AckedBlock, Agreement, InheritedRetention, Manifest, Rules, SegmentId, TermId};
+use crate::{
+    Abandonment, AckedBlock, Agreement, CatalogAgreement, InheritedRetention, Manifest, Rules, SegmentId, TermId,
+};
 
 /// The width of [`Batch::mask`].
 pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
@@ -101,6 +103,8 @@ pub struct BlockBody {
     pub term_id: TermId,
     /// Sets the retention of an upgraded chain that has none, before the other entries. It needs [`Rules::V4`].
     pub inherited_retention: Option<Box<InheritedRetention>>,
+    /// Gives a catalog update the open round, before the submissions. It needs [`Rules::V4`], and no `agreement`.
+    pub catalog_agreement: Option<Box<CatalogAgreement>>,
 }
 
 impl BorshSerialize for BlockBody {
@@ -115,12 +119,13 @@ impl BorshSerialize for BlockBody {
             advances_epoch,
             term_id,
             inherited_retention,
+            catalog_agreement,
         } = self;
         (rules, publication, agreement, round_size, submissions, seal, advances_epoch).serialize(writer)?;
         if *rules >= Rules::V3 {
             term_id.serialize(writer)?;
         }
-        if *rules >= Rules::V4 { inherited_retention.serialize(writer) } else { Ok(()) }
+        if *rules >= Rules::V4 { (inherited_retention, catalog_agreement).serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -129,7 +134,8 @@ impl BorshDeserialize for BlockBody {
         let (rules, publication, agreement, round_size, submissions, seal, advances_epoch) =
             BorshDeserialize::deserialize_reader(reader)?;
         let term_id = if rules >= Rules::V3 { TermId::deserialize_reader(reader)? } else { TermId::default() };
-        let inherited_retention = if rules >= Rules::V4 { Option::deserialize_reader(reader)? } else { None };
+        let (inherited_retention, catalog_agreement) =
+            if rules >= Rules::V4 { <_>::deserialize_reader(reader)? } else { (None, None) };
         Ok(Self {
             rules,
             publication,
@@ -140,6 +146,7 @@ impl BorshDeserialize for BlockBody {
             advances_epoch,
             term_id,
             inherited_retention,
+            catalog_agreement,
         })
     }
 }

@@ -9,6 +9,7 @@ mod acked_blocks;
 mod approval;
 mod blob;
 mod block;
+mod catalog_update;
 mod chain;
 mod command;
 mod error;
@@ -28,6 +29,7 @@ pub use block::{
     Attestation, Batch, Block, BlockBody, CheckShare, CheckedUpload, Decline, MAX_SEGMENT_UPLOADS, Publication,
     Receipt, Submission, SubmissionResult, Verdict,
 };
+pub use catalog_update::{AgreedCatalogUpdate, CatalogAgreement, CatalogUpdate};
 pub use chain::{
     Chain, Checkpoint, InheritedRetention, MAX_UNPUBLISHED_ROUNDS, OPEN_EPOCH_COUNT, RetainedModel, RetentionPolicy,
     RetentionState, ScheduledChange, SealedRound, SignedModel, UploadStatus, compute_min_round_size,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use duet_protocol::Round;
 
 use crate::{
-    Agreement, BlockBody, Chain, EPOCH_DURATION, InheritedRetention, LedgerError, Policy, Publication, RoundAge,
-    Submission,
+    Agreement, BlockBody, CatalogAgreement, Chain, EPOCH_DURATION, InheritedRetention, LedgerError, Policy,
+    Publication, RoundAge, Submission,
 };
 
 /// Bounds a block to about 1 MB, and the queue to 8 blocks.
@@ -45,6 +45,7 @@ pub struct Proposer<T> {
     are_disks_full: bool,
     requested_seal: Option<Round>,
     agreement: Option<Box<Agreement>>,
+    catalog_agreement: Option<Box<CatalogAgreement>>,
     inherited_retention: Option<Box<InheritedRetention>>,
     is_block_requested: bool,
 }
@@ -64,6 +65,7 @@ impl<T> Proposer<T> {
             are_disks_full: false,
             requested_seal: None,
             agreement: None,
+            catalog_agreement: None,
             inherited_retention: None,
             is_block_requested: true,
         }
@@ -124,6 +126,11 @@ impl<T> Proposer<T> {
         self.agreement = agreement.map(Box::new);
     }
 
+    /// Puts `agreement` into the next block, if it takes effect there.
+    pub fn set_catalog_agreement(&mut self, agreement: CatalogAgreement) {
+        self.catalog_agreement = Some(Box::new(agreement));
+    }
+
     /// Puts `retention` into the next block.
     pub fn set_inherited_retention(&mut self, retention: InheritedRetention) {
         self.inherited_retention = Some(Box::new(retention));
@@ -156,6 +163,8 @@ impl<T> Proposer<T> {
             return Some(NextBlock { body: BlockBody { publication: None, ..body }, responders: Vec::new() });
         }
         body.inherited_retention = self.inherited_retention.take();
+        body.catalog_agreement = (self.catalog_agreement.take())
+            .filter(|agreement| body.agreement.is_none() && chain.accepts_catalog_agreement(agreement));
         let mut responders = Vec::new();
         if !is_paused {
             // Submissions beyond the ledger's capacity wait for a publication, which is cheaper than a retry.
@@ -192,8 +201,9 @@ impl<T> Proposer<T> {
         let precedes_change = chain.get_scheduled_change().is_some_and(|scheduled| scheduled.round.is_none());
         // Behind an unpublished round, a small one would take the last slot for sealed rounds and stop all uploads.
         let is_next_to_publish = chain.get_next_version() >= round.get_output_version();
+        let is_urgent = is_overdue || chain.has_open_catalog_update();
         let is_due = match has_minimum {
-            true => precedes_change || !is_paused && (cannot_grow || is_overdue && is_next_to_publish),
+            true => precedes_change || !is_paused && (cannot_grow || is_urgent && is_next_to_publish),
             false => is_overdue && chain.has_reversal_only(),
         };
         is_due.then_some(round)

@@ -9,7 +9,9 @@ use crate::linear::{Cholesky, Vector};
 use crate::mark::awaits_reversal;
 use crate::ranking_row::RankedTrack;
 use crate::row::{DIMENSION, MAX_RATER_COUNT, Row};
+use crate::seed::clip_seed;
 use crate::settings::Settings;
+use crate::status::is_available;
 
 /// The number of entries on and below the diagonal.
 const ENTRY_COUNT: usize = DIMENSION * (DIMENSION + 1) / 2;
@@ -52,13 +54,14 @@ pub(crate) struct Ridge {
 pub(crate) struct Whitening(Cholesky);
 
 impl GramSums {
-    /// Sums the served `rows`. Those that await a reversal count as zeros.
+    /// Sums the served `rows`, as training sees them. It omits those that await a reversal or have no available track.
     pub fn from_rows(settings: &Settings, rows: impl IntoIterator<Item = Row>) -> Self {
-        let (mut sums, mut rows) = (Self::default(), rows.into_iter().filter(|row| !awaits_reversal(row)).peekable());
+        let rows = rows.into_iter().filter(|row| !awaits_reversal(row) && is_available(row));
+        let (mut sums, mut rows) = (Self::default(), rows.peekable());
         while rows.peek().is_some() {
             let mut columns = [[0_i16; BLOCK_ROW_COUNT]; DIMENSION];
             for (offset, row) in rows.by_ref().take(BLOCK_ROW_COUNT).enumerate() {
-                let track = RankedTrack::decode(settings, &row);
+                let track = RankedTrack::decode(settings, &clip_seed(settings, &row));
                 for (column, value) in columns.iter_mut().zip(track.embedding) {
                     column[offset] = (EMBEDDING_SCALE * value + 0.5_f32.copysign(value)) as i16;
                 }
@@ -99,6 +102,11 @@ impl GramSums {
 impl Gram {
     /// The length of the Borsh encoding.
     pub const ENCODED_SIZE_BYTES: usize = size_of::<i32>() * ENTRY_COUNT + size_of::<u32>();
+
+    /// Returns the rater count of the track of a random rating, on average.
+    pub fn get_typical_rater_count(&self) -> u32 {
+        self.typical_count.saturating_sub(1)
+    }
 }
 
 impl Whitening {

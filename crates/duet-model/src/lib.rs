@@ -28,9 +28,11 @@ mod rescaling;
 mod row;
 mod rule;
 mod scorer;
+mod seed;
 mod session;
 mod settings;
 mod settings_encoding;
+mod status;
 mod training;
 
 pub use cover::select_cover_rows;
@@ -55,9 +57,11 @@ pub use row::{
     SATURATION, Track, convert_to_max_unit, generate_initial_rows,
 };
 pub use rule::{compute_rare_update_norm, compute_step_decay};
+pub use seed::{MAX_SEED_PRIOR, Seed, SeedLimits, accepts_seed};
 pub use session::{FetchedSelection, MAX_RATING_COUNT, Rating, RowSelection, SessionInput, Update};
 pub use settings::{
     DEFAULT_MAX_STALENESS, DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, SAFE_RANKING_ROUND_SIZE,
     Settings,
 };
+pub use status::TrackStatus;
 pub use training::{select_rows, train};

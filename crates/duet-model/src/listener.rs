@@ -6,9 +6,11 @@ use crate::calibration::Calibration;
 use crate::linear::{Vector, add_scaled, dot, normalize};
 use crate::mark::awaits_reversal;
 use crate::regression::Regression;
+use crate::row::EMBEDDING_PRIOR;
 use crate::rule::select_usable_rows;
 use crate::scorer::{RatedPositions, Scorer, retain_best};
-use crate::{DIMENSION, MAX_RATING_COUNT, Rating, Row, Settings, Track};
+use crate::status::is_available;
+use crate::{DIMENSION, MAX_RATING_COUNT, Rating, Row, Settings, Track, TrackStatus};
 
 /// The lowest weight in a ranking of the cosine between a track and the rated tracks (`journal/training-rule.md`).
 const MIN_SIMILARITY_WEIGHT: f32 = 1.5;
@@ -64,7 +66,8 @@ impl Listener {
     /// its predicted rating. The order also weighs popularity and similarity to the rated tracks, because a
     /// predicted rating says nothing about whether the listener would choose the track.
     pub fn rank<'a>(&self, candidates: impl IntoIterator<Item = (u32, &'a Row)>, count: usize) -> Vec<Rating> {
-        let (indices, rows): (Vec<u32>, Vec<&Row>) = candidates.into_iter().unzip();
+        let (indices, rows): (Vec<u32>, Vec<&Row>) =
+            candidates.into_iter().filter(|(_, row)| is_available(row)).unzip();
         let mut scored = Vec::from_iter(self.score_rows(rows.iter().copied()).into_iter().enumerate());
         retain_best(&mut scored, count);
         scored
@@ -90,7 +93,8 @@ impl Listener {
         let terms = Vec::from_iter(rows.map(|row| {
             let track = self.decode_track(row);
             let similarity = dot(&normalize(&track.embedding), &self.history_direction);
-            let popularity = track.rater_count as f32 + 1.0;
+            let prior = if TrackStatus::from_fetched_row(row) == TrackStatus::Seeded { EMBEDDING_PRIOR } else { 0.0 };
+            let popularity = (track.rater_count as f32).max(prior) + 1.0;
             weight_sum += f64::from(popularity);
             sum += f64::from(popularity * similarity);
             square_sum += f64::from(popularity * similarity * similarity);

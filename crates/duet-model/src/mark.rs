@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Row;
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MARK_LANE};
+use crate::status::STATUS_SHIFT;
 
 const PENDING_BIT: u32 = 1;
 const COUNT_SHIFT: u32 = 1;
@@ -48,7 +49,8 @@ impl Mark {
 
     /// Returns the mark of a row as a phone has fetched it, if it has one.
     pub fn from_fetched_row(row: &Row) -> Option<Self> {
-        (row[MARK_LANE] != 0).then_some(Self(row[MARK_LANE].cast_unsigned()))
+        let bits = row[MARK_LANE].cast_unsigned() % (1 << STATUS_SHIFT);
+        (bits != 0).then_some(Self(bits))
     }
 
     /// Returns the 20 bits that a serving row holds. They are never all zero.

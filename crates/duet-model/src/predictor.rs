@@ -9,6 +9,7 @@ use crate::ranking::TrackIndex;
 use crate::row::{LANE_COUNT, Row};
 use crate::scorer::{RatedPosition, RatedPositions, Scorer, retain_best};
 use crate::settings::{Rule, Settings};
+use crate::status::is_available;
 
 /// Some or all rows of one version, decoded once for any number of listeners.
 pub struct Predictor {
@@ -28,11 +29,16 @@ pub struct Recommendation {
 
 impl Predictor {
     /// Takes served rows with their indices, in any order, and the Gram matrix of their version. Of rows with the same index
-    /// it keeps the first. Without `gram`, the ranking rule uses the Gram matrix of `rows`.
+    /// it keeps the first, and it omits those without an available track.
+    /// Without `gram`, the ranking rule uses the Gram matrix of `rows`.
     pub fn new(settings: &Settings, gram: Option<&Gram>, mut rows: Vec<(u32, Row)>) -> Self {
         if !rows.is_sorted_by_key(|(index, _)| *index) {
             rows.sort_by_cached_key(|(index, _)| *index);
         }
+        // The fetches of one call can come from both sides of a removal.
+        let is_unavailable = |(_, row): &&(u32, Row)| !is_available(row);
+        let unavailable_indices = Vec::from_iter(rows.iter().filter(is_unavailable).map(|(index, _)| *index));
+        rows.retain(|(index, _)| unavailable_indices.binary_search(index).is_err());
         rows.dedup_by_key(|(index, _)| *index);
         let row_indices = rows.iter().map(|(index, _)| *index).collect();
         let own_gram = (settings.rule == Rule::Ranking && gram.is_none())

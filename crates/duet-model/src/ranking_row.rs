@@ -7,7 +7,9 @@ use crate::differential_privacy::DECODED_BIAS_NOISE;
 use crate::linear::Vector;
 use crate::mark::awaits_reversal;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_RATER_COUNT, Row, SATURATION};
+use crate::seed::MAX_SEED_PRIOR;
 use crate::settings::Settings;
+use crate::status::TrackStatus;
 
 /// The reliability of a row whose sums are no longer than their noise.
 const MIN_RELIABILITY: f64 = 0.05;
@@ -42,6 +44,21 @@ pub struct RankedTrack {
 impl RankedTrack {
     /// Decodes a served row. The result is finite for any lanes, and a row that awaits a reversal counts as zeros.
     pub fn decode(settings: &Settings, row: &Row) -> Self {
+        Self::decode_with_prior(settings, row, 0)
+    }
+
+    /// Decodes a served row for recommendations. A seeded track has at least as many raters as the norm of its sums stands
+    /// for, up to [`MAX_SEED_PRIOR`], so its prior falls if its first raters contradict the seed.
+    pub(crate) fn decode_for_recommendation(settings: &Settings, row: &Row) -> Self {
+        if TrackStatus::from_fetched_row(row) != TrackStatus::Seeded {
+            return Self::decode(settings, row);
+        }
+        let norm = sum_squares(&std::array::from_fn(|lane| get_usable_lanes(row)[lane] as f32)).sqrt();
+        let prior = (norm - compute_imported_norm(settings, 0)) / f64::from(IMPORTED_NORM.1);
+        Self::decode_with_prior(settings, row, (prior as u32).clamp(1, MAX_SEED_PRIOR))
+    }
+
+    fn decode_with_prior(settings: &Settings, row: &Row, prior: u32) -> Self {
         let row = get_usable_lanes(row);
         let sums: Vector = std::array::from_fn(|lane| row[lane] as f32);
         let energy = sum_squares(&sums).max(1.0);
@@ -49,7 +66,8 @@ impl RankedTrack {
         let [lane_noise, _, count_noise] = compute_operator_noise(settings);
         let noise_energy = DIMENSION as f64 * (f64::from(row[ACTIVITY_LANE].max(0)) + 1.0 + lane_noise * lane_noise);
         let reliability = (1.0 - noise_energy / energy).max(MIN_RELIABILITY);
-        let rater_count = row[COUNT_LANE].max(0).cast_unsigned().saturating_add((COUNT_PRIOR * count_noise) as u32);
+        let rater_count =
+            row[COUNT_LANE].max(0).cast_unsigned().max(prior).saturating_add((COUNT_PRIOR * count_noise) as u32);
         let scale = (f64::from(rater_count.min(MAX_RATER_COUNT) + 1).sqrt() * reliability / energy).sqrt() as f32;
         let mean_scale =
             if settings.noise.is_some() { 0.0 } else { (reliability / (f64::from(rater_count) + 1.0)) as f32 };
@@ -76,12 +94,17 @@ impl RankedTrack {
 
     /// Returns the embedding sums of an imported track that has `rater_count` raters and the direction of `embedding`.
     pub fn encode_direction(settings: &Settings, embedding: &Vector, rater_count: u32) -> [i32; DIMENSION] {
-        let [lane_noise, ..] = compute_operator_noise(settings);
-        let margin = (IMPORTED_NOISE_RATIO * DIMENSION.isqrt() as f64 * lane_noise).min(f64::from(SATURATION / 2));
-        let norm = f64::from(IMPORTED_NORM.0 + IMPORTED_NORM.1 * rater_count as f32) + margin;
+        let norm = compute_imported_norm(settings, rater_count);
         let scale = norm / sum_squares(embedding).sqrt().max(f64::MIN_POSITIVE.sqrt());
         embedding.map(|value| (scale * f64::from(value)).round() as i32)
     }
+}
+
+/// Returns the norm of the sums of an imported track that has `rater_count` raters.
+fn compute_imported_norm(settings: &Settings, rater_count: u32) -> f64 {
+    let [lane_noise, ..] = compute_operator_noise(settings);
+    let margin = (IMPORTED_NOISE_RATIO * DIMENSION.isqrt() as f64 * lane_noise).min(f64::from(SATURATION / 2));
+    f64::from(IMPORTED_NORM.0 + IMPORTED_NORM.1 * rater_count as f32) + margin
 }
 
 /// Returns the deviations of the operators' noise in an embedding lane, the bias lane and the count lane. A row does not

@@ -18,11 +18,12 @@ pub const BIAS_LANE: usize = DIMENSION;
 pub const COUNT_LANE: usize = DIMENSION + 1;
 /// Counts contributions modulo 2^32. Phones only take differences of it.
 pub const ACTIVITY_LANE: usize = DIMENSION + 2;
-/// The spare lane is not served. A fetched row holds its [`Mark`](crate::Mark) there, or zero.
+/// The spare lane is not served. A fetched row holds its [`Mark`](crate::Mark) and its
+/// [`TrackStatus`](crate::TrackStatus) there, or zero.
 pub const MARK_LANE: usize = DIMENSION + 3;
 
 /// The weight of an embedding that nobody has rated, in raters.
-const EMBEDDING_PRIOR: f32 = 128.0;
+pub(crate) const EMBEDDING_PRIOR: f32 = 128.0;
 /// The weight of a bias that nobody has rated, in raters.
 pub(crate) const BIAS_PRIOR: f32 = 5.0;
 

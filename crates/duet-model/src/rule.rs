@@ -18,6 +18,7 @@ use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
+use crate::status::is_removed;
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
 
 /// The embedding step of a first repeat. At 2, rounds that hold every phone oscillate.
@@ -98,14 +99,14 @@ fn compute_update(
     let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
         let is_rated = index < ratings.len();
-        let usable_index = if awaits_reversal(row) { None } else { usable_indices.next() };
+        let usable_index = if is_usable(row) { usable_indices.next() } else { None };
         let previous_role = history.role;
         if let Some(disclosure) = disclosure {
             let is_first = history.is_countable(row);
             gradient_count += usize::from(usable_index.is_some());
             let (bias, embedding) = match usable_index {
                 Some(index) => regression.compute_gradient(index),
-                None if is_rated && is_first => {
+                None if is_rated && is_first && !is_removed(row) => {
                     regression.compute_initial_gradient(settings.standardize_rating(ratings[index].value))
                 }
                 None => regression.sample_cover_gradient(rng),
@@ -155,9 +156,13 @@ fn pad_work(settings: &Settings, rating_count: usize, gradient_count: usize, con
     }
 }
 
-/// Returns the ratings whose rows await no reversal, and those rows. `fetched[i]` is the row of `ratings[i]`.
+/// Returns the ratings whose rows are usable, and those rows. `fetched[i]` is the row of `ratings[i]`.
 pub(crate) fn select_usable_rows(ratings: &[Rating], fetched: &[Row]) -> (Vec<Rating>, Vec<Row>) {
-    ratings.iter().zip(fetched).filter(|(_, row)| !awaits_reversal(row)).map(|(rating, row)| (*rating, *row)).unzip()
+    ratings.iter().zip(fetched).filter(|(_, row)| is_usable(row)).map(|(rating, row)| (*rating, *row)).unzip()
+}
+
+fn is_usable(row: &Row) -> bool {
+    !awaits_reversal(row) && !is_removed(row)
 }
 
 /// Returns the divisor of the step on a frequent row after `repeat_count` repeats.

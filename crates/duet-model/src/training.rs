@@ -6,8 +6,10 @@ use crate::limits::UploadLimits;
 use crate::participation::Participation;
 use crate::ranking::RankingRule;
 use crate::rule::RatingRule;
+use crate::seed::clip_seed;
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::settings::{Rule, Settings};
+use crate::status::TrackStatus;
 
 /// Selects the rows that a session fetches. The rows of `ratings` must be distinct.
 ///
@@ -28,15 +30,15 @@ pub fn select_rows(
 /// `rng`, so a real phone must seed it secretly.
 ///
 /// The lanes of a row with a pending [`Mark`](crate::Mark) have no effect. The phone still contributes to that row,
-/// because an upload from an earlier version would otherwise be alone in it.
+/// because an upload from an earlier version would otherwise be alone in it. For the same reason it sends cover in place of
+/// its rating of a removed track.
 pub fn train(settings: &Settings, participation: &Participation, input: SessionInput, rng: &mut impl Rng) -> Update {
     let rating_count = input.ratings.len().min(input.rated_rows.len()).min(MAX_RATING_COUNT);
-    let input = SessionInput {
-        ratings: &input.ratings[..rating_count],
-        rated_rows: &input.rated_rows[..rating_count],
-        cover_rows: &input.cover_rows[..input.cover_rows.len().min(MAX_RATING_COUNT - rating_count)],
-        ..input
-    };
+    let rated_rows = &Vec::from_iter(input.rated_rows[..rating_count].iter().map(|row| clip_seed(settings, row)));
+    let cover_rows = (input.cover_rows.iter().take(MAX_RATING_COUNT - rating_count))
+        .filter(|(_, row)| TrackStatus::from_fetched_row(row) != TrackStatus::Unassigned);
+    let cover_rows = &Vec::from_iter(cover_rows.map(|(index, row)| (*index, clip_seed(settings, row))));
+    let input = SessionInput { ratings: &input.ratings[..rating_count], rated_rows, cover_rows, ..input };
     let mut update = get_training_rule(settings.rule).compute_update(settings, participation, input, rng);
     if let Some(limits) = UploadLimits::from_settings(settings) {
         update.rows.iter_mut().for_each(|(_, row)| limits.clip_row(row));

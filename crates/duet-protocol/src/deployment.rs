@@ -120,6 +120,9 @@ impl Parameters {
         if !(1..=MAX_STALENESS_LIMIT).contains(&self.max_staleness) {
             return fail(format!("max_staleness={} must be between 1 and {MAX_STALENESS_LIMIT}", self.max_staleness));
         }
+        if let Some(assigned_rows) = self.options.assigned_rows.filter(|&row_count| row_count > self.catalog_rows) {
+            return fail(format!("assigned_rows={assigned_rows} must be at most catalog_rows={}", self.catalog_rows));
+        }
         self.options.validate_retention(self.max_staleness).or_else(fail)?;
         if let Some(row_count) = self.options.grown_catalog_rows.filter(|row_count| *row_count != self.catalog_rows) {
             return fail(format!("grown_catalog_rows={row_count} can only be set by `duet catalog grow`"));

@@ -44,4 +44,6 @@ pub enum Error {
     IssuerKey { expected: &'static str },
     #[error("invalid deployment: {0}")]
     Deployment(String),
+    #[error("the catalog update is refused, because {0}")]
+    CatalogUpdate(String),
 }

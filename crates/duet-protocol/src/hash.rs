@@ -53,6 +53,8 @@ pub enum Domain {
     ChangedParameters = 84,
     RetentionSignature = 85,
     Losses = 86,
+    CatalogUpdate = 87,
+    CatalogModel = 88,
     ExpirySignature = 96,
     ListingSignature = 97,
 }

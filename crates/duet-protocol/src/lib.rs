@@ -4,6 +4,7 @@
 //! [`Ack`]. Both rest on a [`CosignedHeader`], which the phone checks against the keys pinned in its [`Deployment`].
 
 mod ack;
+mod catalog_update;
 mod check_settings;
 mod codec;
 mod deployment;
@@ -31,6 +32,7 @@ mod signing;
 pub mod token;
 
 pub use ack::{ACK_BYTES, Ack, InclusionProof, UploadTree};
+pub use catalog_update::{CatalogChange, CatalogRecord, MAX_CATALOG_UPDATE_ROWS};
 pub use codec::{WIRE_VERSION, decode, encode};
 pub use deployment::{Deployment, OperatorKeys, PROFILE_VERSION, Parameters, Profile};
 pub use duet_dpf::Party;

@@ -140,6 +140,7 @@ impl FileGroup {
                 format!("parts {indices} of the reversal of version {version}")
             }
             Self::UpdateParts(UpdateOrigin::Restore(number)) => format!("parts {indices} of change {number}"),
+            Self::UpdateParts(UpdateOrigin::Catalog(number)) => format!("parts {indices} of catalog update {number}"),
             Self::Lists => format!("the lists of rounds {indices}"),
             Self::Records => format!("the records of versions {indices}"),
         }

@@ -7,14 +7,15 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::Row;
-use duet_model::{Rescaling, Rule, Settings};
+use duet_model::{Rescaling, Rule, Settings, accepts_seed};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Error, ParameterOptions, Parameters, UploadId, Version, hash_value};
+use crate::{Digest, Domain, Error, ParameterOptions, Parameters, UploadId, Version, VersionRecord, hash_value};
 
-/// The first byte of an encoded [`UpdatePart`] without a rescaling, and of one with it.
+/// The first byte of an encoded [`UpdatePart`] without a rescaling, of one with it, and of one that removes tracks.
 const PART_FORMAT_VERSION: u8 = 1;
 const RESCALED_PART_FORMAT_VERSION: u8 = 2;
+const REMOVAL_PART_FORMAT_VERSION: u8 = 3;
 
 /// What a version's record says about the operators' own changes. It has the default value until they make one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -36,10 +37,13 @@ impl OperatorChanges {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+}
 
+impl VersionRecord {
     /// Returns the hashes of the round's operator updates, in the order in which they were applied.
     pub fn list_update_hashes(&self) -> impl Iterator<Item = Digest> + use<> {
-        self.reversal.into_iter().chain(self.restore)
+        let catalog_update = self.find_catalog_update().map(|catalog| catalog.last_update);
+        [self.changes.reversal, self.changes.restore, catalog_update].into_iter().flatten()
     }
 
     /// Returns whether the round applied exactly `updates`.
@@ -160,6 +164,9 @@ pub enum UpdateOrigin {
     Reversal(Version),
     /// The administrators approved a restore, after this many co-signed changes. The update's values replace the rows.
     Restore(u64),
+    /// The leader added or removed tracks, after this many catalog updates. Each value is a seed, and is added to its row
+    /// if that is unused.
+    Catalog(u64),
 }
 
 /// A public change to some rows, which both operators apply in one round.
@@ -190,12 +197,15 @@ pub struct UpdatePart {
     pub rows: Vec<(u32, Row)>,
     /// If a restore has it, the rows keep their counts, and the values are rescaled to those.
     pub rescaling: Option<Rescaling>,
+    /// The ascending indices of the rows that a catalog update marks as removed. Such a part has nothing else.
+    pub removed_rows: Vec<u32>,
 }
 
 impl UpdatePart {
     /// Returns the bytes that workers store. The indices must be ascending.
     pub fn encode(&self) -> Vec<u8> {
         match self.rescaling {
+            _ if !self.removed_rows.is_empty() => borsh::to_vec(&(REMOVAL_PART_FORMAT_VERSION, &self.removed_rows)),
             None => borsh::to_vec(&(PART_FORMAT_VERSION, &self.rows)),
             Some(rescaling) => borsh::to_vec(&(RESCALED_PART_FORMAT_VERSION, rescaling, &self.rows)),
         }
@@ -205,29 +215,41 @@ impl UpdatePart {
     /// Decodes the part of the shard that holds `shard_rows`.
     pub fn decode(bytes: &[u8], shard_rows: Range<u32>) -> Result<Self, Error> {
         let fail = |message| Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
-        let (rescaling, rows): (_, Vec<(u32, Row)>) = match bytes {
-            [PART_FORMAT_VERSION, fields @ ..] => (None, borsh::from_slice(fields)?),
+        let part = match bytes {
+            [PART_FORMAT_VERSION, fields @ ..] => Self { rows: borsh::from_slice(fields)?, ..Self::default() },
             [RESCALED_PART_FORMAT_VERSION, fields @ ..] => {
-                borsh::from_slice(fields).map(|(rescaling, rows)| (Some(rescaling), rows))?
+                let (rescaling, rows) = borsh::from_slice(fields)?;
+                Self { rows, rescaling: Some(rescaling), ..Self::default() }
+            }
+            [REMOVAL_PART_FORMAT_VERSION, fields @ ..] => {
+                Self { removed_rows: borsh::from_slice(fields)?, ..Self::default() }
             }
             _ => {
                 return fail(format!(
-                    "an operator update has neither the format version {PART_FORMAT_VERSION} nor {RESCALED_PART_FORMAT_VERSION}"
+                    "an operator update has no format version from 1 to {REMOVAL_PART_FORMAT_VERSION}"
                 ));
             }
         };
-        if !rows.is_sorted_by(|left, right| left.0 < right.0) || !rows.iter().all(|row| shard_rows.contains(&row.0)) {
+        let mut indices = part.rows.iter().map(|row| row.0).chain(part.removed_rows.iter().copied());
+        if !indices.clone().is_sorted_by(|left, right| left < right)
+            || !indices.all(|index| shard_rows.contains(&index))
+        {
             return fail(format!("the rows of an operator update must be ascending and in {shard_rows:?}"));
         }
-        Ok(Self { rows, rescaling })
+        Ok(part)
     }
 
     /// Applies the part to `rows`, of which the first has the index `first_index`. Returns what was added to each row.
     pub fn apply_to(mut self, origin: UpdateOrigin, first_index: u32, rows: &mut [Row]) -> Vec<(u32, Row)> {
+        if let UpdateOrigin::Catalog(_) = origin {
+            self.rows.retain(|(index, _)| accepts_seed(&rows[(*index - first_index) as usize]));
+        }
         for (index, values) in &mut self.rows {
             let row = &mut rows[(*index - first_index) as usize];
             let new_row = match (origin, self.rescaling) {
-                (UpdateOrigin::Reversal(_), _) => std::array::from_fn(|lane| row[lane].wrapping_add(values[lane])),
+                (UpdateOrigin::Reversal(_) | UpdateOrigin::Catalog(_), _) => {
+                    std::array::from_fn(|lane| row[lane].wrapping_add(values[lane]))
+                }
                 (UpdateOrigin::Restore(_), None) => *values,
                 (UpdateOrigin::Restore(_), Some(rescaling)) => rescaling.rescale_row(values, row),
             };

@@ -76,6 +76,8 @@ define_options! {
     9 => section_rows: u32,
     /// Replaces `catalog_rows` once the catalog has grown.
     10 => grown_catalog_rows: u32,
+    /// The first rows, which have tracks without `duet catalog add`. The default is the first `catalog_rows`.
+    11 => assigned_rows: u32,
 }
 
 impl ParameterOptions {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
 use crate::{
-    Deployment, Digest, Domain, Error, Geometry, Loss, OperatorChanges, Party, Round, Signable, Signature, UploadId,
-    UploadTree, Version, hash_bytes, hash_value,
+    CatalogRecord, Deployment, Digest, Domain, Error, Geometry, Loss, OperatorChanges, Party, Round, Signable,
+    Signature, UploadId, UploadTree, Version, hash_bytes, hash_value,
 };
 
 /// The header of one ledger block.
@@ -145,6 +145,9 @@ pub struct VersionRecord {
     /// What both operators have abandoned since the preceding version, and of this version's round.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<Loss>,
+    /// The additions and removals of tracks up to this version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog: Option<CatalogRecord>,
 }
 
 const NOISE_FLAG: u8 = 1;
@@ -152,6 +155,7 @@ const SERVING_FLAG: u8 = 2;
 const CHANGES_FLAG: u8 = 4;
 const GRAM_FLAG: u8 = 8;
 const LOSSES_FLAG: u8 = 16;
+const CATALOG_FLAG: u8 = 32;
 
 impl BorshSerialize for VersionRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -165,6 +169,7 @@ impl BorshSerialize for VersionRecord {
             changes,
             gram_hash,
             losses,
+            catalog,
         } = self;
         let losses = Some(losses).filter(|losses| !losses.is_empty());
         let changes = Some(changes).filter(|changes| !changes.is_empty());
@@ -172,20 +177,22 @@ impl BorshSerialize for VersionRecord {
             | serving_hash.map_or(0, |_| SERVING_FLAG)
             | changes.map_or(0, |_| CHANGES_FLAG)
             | gram_hash.map_or(0, |_| GRAM_FLAG)
-            | losses.map_or(0, |_| LOSSES_FLAG);
+            | losses.map_or(0, |_| LOSSES_FLAG)
+            | catalog.map_or(0, |_| CATALOG_FLAG);
         BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
         let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
         hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))?;
         changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))?;
         gram_hash.map_or(Ok(()), |hash| BorshSerialize::serialize(&hash, writer))?;
-        losses.map_or(Ok(()), |losses| BorshSerialize::serialize(losses, writer))
+        losses.map_or(Ok(()), |losses| BorshSerialize::serialize(losses, writer))?;
+        catalog.map_or(Ok(()), |catalog| BorshSerialize::serialize(&catalog, writer))
     }
 }
 
 impl BorshDeserialize for VersionRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG | LOSSES_FLAG) != 0 {
+        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG | LOSSES_FLAG | CATALOG_FLAG) != 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
         }
         let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
@@ -202,6 +209,7 @@ impl BorshDeserialize for VersionRecord {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a record must omit empty losses"));
         }
         let losses = losses.unwrap_or_default();
+        let catalog = (flags & CATALOG_FLAG != 0).then(|| CatalogRecord::deserialize_reader(reader)).transpose()?;
         Ok(Self {
             version,
             previous_hash,
@@ -212,6 +220,7 @@ impl BorshDeserialize for VersionRecord {
             changes,
             gram_hash,
             losses,
+            catalog,
         })
     }
 }
@@ -246,14 +255,17 @@ impl VersionRecord {
         if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
     }
 
-    /// Folds `serving_hash`, and then `losses`.
+    /// Folds `serving_hash`, and then `losses` and `catalog`.
     fn fold_serving_hash(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
         let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
         if !self.losses.is_empty() {
             model_hash = hash_value(Domain::Losses, &(model_hash, &self.losses));
         }
-        Self { model_hash, serving_hash: None, losses: Vec::new(), ..self.clone() }
+        if let Some(catalog) = self.catalog {
+            model_hash = hash_value(Domain::CatalogModel, &(model_hash, catalog));
+        }
+        Self { model_hash, serving_hash: None, losses: Vec::new(), catalog: None, ..self.clone() }
     }
 
     /// Returns the shortest record with the same hash that still shows the parameters in force.
@@ -264,7 +276,7 @@ impl VersionRecord {
             model_hash = hash_value(Domain::ChangedModel, &(model_hash, folded_changes));
         }
         let changes = OperatorChanges { parameters: self.changes.parameters, ..OperatorChanges::default() };
-        Self { model_hash, serving_hash: None, changes, losses: Vec::new(), ..self.clone() }
+        Self { model_hash, serving_hash: None, changes, losses: Vec::new(), catalog: None, ..self.clone() }
     }
 
     /// Hashes the Gram matrix of a version's serving rows.

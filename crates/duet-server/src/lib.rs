@@ -26,7 +26,9 @@ mod segment;
 mod stall;
 mod worker;
 
-pub use admin::{Admin, ClusterStatus, CoordinatorStatus, MissingVersionError, Restore};
+pub use admin::{
+    Admin, CatalogOutcome, CatalogRequest, ClusterStatus, CoordinatorStatus, MissingVersionError, Restore,
+};
 pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_min_height};
 pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};
 pub use failure::Failure;

@@ -169,7 +169,7 @@ impl Downloader<'_> {
         record: &VersionRecord,
         previous_rows: &[Row],
     ) -> Result<Vec<(UploadId, Fingerprint)>> {
-        if record.changes.list_update_hashes().next().is_none() {
+        if record.list_update_hashes().next().is_none() {
             return Ok(Vec::new());
         }
         let updates =

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT,
-    RankedTrack, Row, Rule, SATURATION, Settings, Track, generate_initial_rows,
+    RankedTrack, Row, Rule, SATURATION, Seed, Settings, Track, dot, generate_initial_rows,
 };
 use npyz::{NpyFile, WriterBuilder};
 use rayon::prelude::*;
@@ -133,6 +133,28 @@ impl EmbeddingFile {
     /// Returns whether the file has every field of a [`Track`].
     pub fn is_complete(&self) -> bool {
         self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()
+    }
+
+    /// Returns the seed of each track, or `None` if its embedding is zero. Without `rater_counts` it has `default_prior`.
+    pub fn list_seeds(&self, rule: Rule, default_prior: u32) -> Result<Vec<Option<Seed>>> {
+        let create_seed = |(index, values): (usize, &[f32])| {
+            let embedding = std::array::from_fn(|lane| values.get(lane).copied().unwrap_or_default());
+            let get_value = |tensor: &Option<Tensor>| tensor.as_ref().map(|tensor| tensor.values[index]);
+            let (norm, bias) = (dot(&embedding, &embedding).sqrt(), get_value(&self.biases).unwrap_or_default());
+            ensure!(
+                rule == Rule::Ranking || norm <= MAX_COMPONENT,
+                "row {index} has the norm {norm}, expected at most {MAX_COMPONENT}; scale the values first"
+            );
+            ensure!(
+                bias.abs() <= MAX_COMPONENT,
+                "{BIASES} has the value {bias} in row {index}, expected standard deviations of a rating, from \
+                 -{MAX_COMPONENT} to {MAX_COMPONENT}"
+            );
+            let count = get_value(&self.rater_counts).unwrap_or(default_prior as f32);
+            ensure!(count >= 0.0, "{RATER_COUNTS} has the negative value {count} in row {index}");
+            Ok(values.iter().any(|&value| value != 0.0).then_some(Seed { embedding, bias, prior: count as u32 }))
+        };
+        self.embeddings.values.chunks(self.embeddings.shape[1]).enumerate().map(create_seed).collect()
     }
 
     /// Encodes the file's tracks into the first of `rows`, or fails if a lane cannot hold a value. A track keeps the fields

@@ -9,6 +9,7 @@ mod audit;
 mod commands;
 mod node;
 mod operator;
+mod row_list;
 mod runtime;
 mod status;
 mod training;

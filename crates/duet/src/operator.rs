@@ -21,6 +21,12 @@ impl ConfigArgument {
         Operator::open(&self.config)
     }
 
+    /// Returns whether the file has the header of the table `name`, which a dotted key then cannot extend.
+    pub fn has_table_header(&self, name: &str) -> Result<bool> {
+        let header = format!("[{name}]");
+        Ok(duet_config::files::read_text(&self.config)?.lines().any(|line| line.trim_start().starts_with(&header)))
+    }
+
     /// Returns a client of the operator's nodes, with the administrator's credential.
     pub fn open_admin(&self) -> Result<Admin> {
         create_admin(&self.open()?)

@@ -12,12 +12,12 @@ use super::{Cosigner, Objection};
 #[expect(missing_docs, reason = "each variant's message documents it")]
 pub enum WithdrawalError {
     #[error("both operators have agreed on the change ({0}), so it can no longer be withdrawn")]
-    Agreed(CosignedChange),
+    Agreed(Box<CosignedChange>),
     #[error(
         "the change ({0}) is in a block that the helper may already have signed, so the approval cannot be withdrawn; \
          the change takes effect unless the helper's administrator withdraws it first"
     )]
-    Proposed(CosignedChange),
+    Proposed(Box<CosignedChange>),
 }
 
 impl Cosigner {
@@ -48,9 +48,9 @@ impl Cosigner {
     /// Withdraws the approval, unless its change may be applied all the same. A repeated withdrawal succeeds.
     pub fn withdraw_approval(&mut self, ledger: &Ledger) -> Result<(), WithdrawalError> {
         match (find_proposed_change(ledger), self.get_latest_approval()) {
-            (Some(proposed), _) => Err(WithdrawalError::Proposed(proposed.change.clone())),
+            (Some(proposed), _) => Err(WithdrawalError::Proposed(proposed.change.clone().into())),
             (None, Some(used)) if self.get_approval(ledger.get_chain()).is_none() => {
-                Err(WithdrawalError::Agreed(used.change.clone()))
+                Err(WithdrawalError::Agreed(used.change.clone().into()))
             }
             _ => {
                 self.approval = None;

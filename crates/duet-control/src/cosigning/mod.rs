@@ -5,6 +5,7 @@
 //! counts from the start of the term.
 
 mod approval;
+mod catalog;
 mod changes;
 mod mismatch;
 mod pauses;
@@ -17,6 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use approval::WithdrawalError;
+pub use catalog::CatalogObstacle;
+use catalog::CatalogReview;
 pub use changes::{ApprovalSummary, ChangeStatus};
 use duet_ledger::{Approval, Attestation, Chain, EPOCH_DURATION, Endorsement, Ledger, Policy, Publication, Settings};
 use duet_protocol::{Day, Digest, Party, Round, SealingKey, SealingKeys, Signed, encode, hash_bytes};
@@ -52,6 +55,7 @@ pub struct Cosigner {
     mismatch_detector: MismatchDetector,
     pauses: KnownPauses,
     review: ReviewState,
+    catalog_review: Option<CatalogReview>,
     resolution: ResolutionState,
 }
 
@@ -72,6 +76,7 @@ impl Cosigner {
             mismatch_detector: MismatchDetector::default(),
             pauses: KnownPauses::default(),
             review: ReviewState::default(),
+            catalog_review: None,
             resolution: ResolutionState::default(),
         }
     }
@@ -217,6 +222,7 @@ impl Cosigner {
             peer_builds: last_status.map(|status| status.next_builds.clone()).unwrap_or_default(),
             proposed_blobs: pending::list_proposed_blobs(ledger, self.get_approval(ledger.get_chain()))
                 .chain(self.review.blobs.iter().copied())
+                .chain(self.list_catalog_blobs(now, ledger.get_chain()))
                 .collect(),
             draining_addresses: settings.draining_addresses.clone(),
         }

@@ -32,6 +32,13 @@ pub fn list_block_blobs(chain: &Chain, body: &BlockBody, block: &Block) -> Vec<B
         .filter(|segment| segment.epoch <= chain.get_epoch());
     let mut blobs: Vec<BlobId> = segments.map(BlobId::Segment).collect();
     blobs.extend(find_change(chain, body).into_iter().flat_map(|approval| approval.list_blobs()));
+    let catalog_update = body.catalog_agreement.as_ref().map(|agreement| &agreement.update);
+    blobs.extend(
+        catalog_update
+            .filter(|update| chain.is_next_catalog_update(update))
+            .iter()
+            .flat_map(|update| update.list_blobs()),
+    );
     if let Some(publication) = &body.publication {
         let (version, manifest) = (chain.get_next_version(), &publication.manifest);
         blobs.extend(BlobId::list_shards(version, &manifest.shards));

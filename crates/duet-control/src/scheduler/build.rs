@@ -72,7 +72,7 @@ impl Build {
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
         let has_unchecked_uploads =
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
-        let replacement = chain.get_replacement();
+        let (replacement, assigned_row_count) = (chain.get_replacement(), chain.count_next_assigned_rows());
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             catalog_rows: parameters.catalog_rows,
             hash,
@@ -89,10 +89,11 @@ impl Build {
             has_unchecked_uploads,
             reversal_hash: manifest.reversal_parts.get(&index).copied().filter(|_| !replacement.contains_key(&index)),
             replacement: replacement.get(&index).copied(),
-            restore: updates.iter().find_map(|update| match update.origin {
-                UpdateOrigin::Restore(sequence_number) => Some((sequence_number, *update.parts.get(&index)?)),
+            update: updates.iter().find_map(|update| match update.origin {
                 UpdateOrigin::Reversal(_) => None,
+                origin => Some((origin, *update.parts.get(&index)?)),
             }),
+            assigned_row_count,
         };
         self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
         self.growth_inputs = grow_bases(&mut self.bases, parameters.get_geometry(), chain.get_next_geometry());

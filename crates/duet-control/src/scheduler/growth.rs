@@ -27,7 +27,7 @@ pub(super) fn grow_bases(
         let inputs = Arc::new(GrowthInputs { geometry, sources });
         let hash = hash_bytes(&encode(&inputs));
         growth_inputs.insert(index, inputs);
-        BaseShard { hash, serving_hash: None, reversal_hash: None, restore: None, replacement: None, ..bases[0] }
+        BaseShard { hash, serving_hash: None, reversal_hash: None, update: None, replacement: None, ..bases[0] }
     };
     *bases = (0..geometry.get_shard_count()).map(create_base).collect();
     growth_inputs

@@ -189,7 +189,10 @@ impl Storage {
         conditions: &super::Conditions,
         membership: &mut Membership,
     ) {
-        let proposed_parts = Vec::from_iter(self.list_update_parts(UpdateOrigin::Restore(chain.get_change_count())));
+        let proposed_origins =
+            [UpdateOrigin::Restore(chain.get_change_count()), UpdateOrigin::Catalog(chain.get_catalog_update_count())];
+        let proposed_parts =
+            Vec::from_iter(proposed_origins.into_iter().flat_map(|origin| self.list_update_parts(origin)));
         let is_disk_full = membership.list_active().any(|worker| !worker.load.has_space);
         let expired = self.proposed.find_expired(
             chain.get_epoch(),
@@ -299,12 +302,13 @@ impl Storage {
         lists.chain(shards)
     }
 
-    /// Returns the stored parts of published reversals and of agreed restores that are not garbage.
+    /// Returns the stored parts of published reversals and of agreed restores and catalog updates that are not garbage.
     fn list_applied_parts(&self, chain: &Chain) -> impl Iterator<Item = BlobId> {
         let get_first_part = |origin| BlobId::UpdatePart { origin, index: 0, hash: Digest::default() };
         let origins = [
             UpdateOrigin::Reversal(Version(0))..UpdateOrigin::Reversal(chain.get_next_version()),
             UpdateOrigin::Restore(0)..UpdateOrigin::Restore(chain.get_change_count()),
+            UpdateOrigin::Catalog(0)..UpdateOrigin::Catalog(chain.get_catalog_update_count()),
         ];
         (origins.into_iter())
             .flat_map(move |origins| self.list_stored_blobs(get_first_part(origins.start)..get_first_part(origins.end)))

@@ -11,6 +11,12 @@ pub const SERVING_ROW_BYTES: usize = size_of::<ServingRow>();
 const EXACT_LANE_COUNT: usize = 3;
 /// At this shift the mantissas span the range of a lane.
 const MAX_SHIFT: u32 = i32::BITS - i8::BITS;
+/// The byte of the shift holds the shift plus the status times this.
+const STATUS_STEP: u8 = MAX_SHIFT as u8 + 1;
+/// The statuses that fit below [`MARK_FLAG`].
+const STATUS_COUNT: u8 = MARK_FLAG / STATUS_STEP;
+/// In a decoded row, the status follows the 20 bits of the mark.
+const STATUS_SHIFT: u32 = 20;
 /// Set in the byte of the shift if the annotations hold a mark.
 const MARK_FLAG: u8 = 0x80;
 /// The low bits of the annotations that a mark does not replace.
@@ -52,15 +58,27 @@ impl ServingRow {
         self.shift |= MARK_FLAG;
     }
 
-    /// Returns the row as a phone uses it: the rounded embedding, lanes 64 to 66 exact, and the mark or zero in lane 67.
+    /// Replaces the status, which is 0 in a new row. It must be below 5, and this crate does not interpret it.
+    pub fn set_status(&mut self, status: u8) {
+        assert!(status < STATUS_COUNT, "status={status} must be below {STATUS_COUNT}");
+        self.shift = self.shift - self.get_status() * STATUS_STEP + status * STATUS_STEP;
+    }
+
+    /// Returns the value that was passed to [`set_status`](Self::set_status).
+    pub fn get_status(&self) -> u8 {
+        (self.shift & !MARK_FLAG) / STATUS_STEP
+    }
+
+    /// Returns the row as a phone uses it: the rounded embedding, lanes 64 to 66 exact, and the mark and the status in lane 67.
     pub fn decode(&self) -> Row {
-        let (mut row, shift) = ([0; LANE_COUNT], u32::from(self.shift & !MARK_FLAG).min(MAX_SHIFT));
+        let (mut row, shift) = ([0; LANE_COUNT], u32::from((self.shift & !MARK_FLAG) % STATUS_STEP));
         row[..EMBEDDING_LANE_COUNT].copy_from_slice(&self.mantissas.map(|mantissa| i32::from(mantissa) << shift));
         row[EMBEDDING_LANE_COUNT..][..EXACT_LANE_COUNT].copy_from_slice(&{ self.exact_lanes });
         if self.has_mark() {
             let [low, middle, high] = self.annotations;
             row[LANE_COUNT - 1] = i32::from_le_bytes([low, middle, high, 0]) >> KEPT_ANNOTATION_BITS;
         }
+        row[LANE_COUNT - 1] |= i32::from(self.get_status()) << STATUS_SHIFT;
         row
     }
 
@@ -74,7 +92,7 @@ impl ServingRow {
     }
 }
 
-/// Returns `row` as a phone that fetches it sees it, if it has no mark.
+/// Returns `row` as a phone that fetches it sees it, if it has neither a mark nor a status.
 pub fn serve_row(row: &Row) -> Row {
     ServingRow::new(row, [0; 3]).decode()
 }
@@ -121,6 +139,20 @@ mod tests {
         assert_eq!(bytemuck::bytes_of(&served)[76..], [0x89, 0x47, 0x23, 0xf1]);
         assert_eq!(served.decode().split_last(), Some((&0xf_1234, &serve_row(&row)[..67])));
         assert_eq!(served.get_annotations(), [7, 0, 0]);
+    }
+
+    #[test]
+    fn a_status_is_decoded_above_the_mark_and_changes_no_other_lane() {
+        for largest in [0, 1 << 20, i32::MIN] {
+            let mut served = ServingRow::new(&[largest; LANE_COUNT], [7, 8, 9]);
+            served.set_mark(0xf_1234);
+            let mut expected = served.decode();
+            for status in (0..STATUS_COUNT).rev() {
+                served.set_status(status);
+                expected[67] = i32::from(status) << 20 | 0xf_1234;
+                assert_eq!((served.get_status(), served.decode()), (status, expected));
+            }
+        }
     }
 
     #[test]

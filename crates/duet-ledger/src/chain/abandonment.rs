@@ -126,6 +126,9 @@ impl Chain {
             FileGroup::UpdateParts(UpdateOrigin::Restore(number)) => {
                 shard_count * u64::from(number < self.get_change_count())
             }
+            FileGroup::UpdateParts(UpdateOrigin::Catalog(number)) => {
+                shard_count * u64::from(number < self.get_catalog_update_count())
+            }
             FileGroup::Lists => oldest_listed_round.0,
             FileGroup::Records => oldest_listed_round.get_output_version().0.min(next_version.0 - 1),
         };
@@ -172,6 +175,10 @@ impl Execution<'_> {
             if let CosignedChange::Restore { parts, .. } = &mut Arc::make_mut(approval).change {
                 parts.retain(|index, _| !files.others.contains((group, u64::from(*index))));
             }
+        }
+        if let Some((_, update)) = &mut self.summary.extension_v4.catalog.scheduled {
+            let group = FileGroup::UpdateParts(UpdateOrigin::Catalog(update.sequence_number));
+            Arc::make_mut(update).parts.retain(|index, _| !files.others.contains((group, u64::from(*index))));
         }
         if !replacement.is_empty() {
             self.close_open_round();
@@ -233,6 +240,7 @@ impl Execution<'_> {
         let latest = later_model.as_ref().map(SignedModel::get_record);
         let latest = latest.or(self.chain.get_latest_version().map(|signed| &signed.record));
         self.summary.extension.changes.parameters = latest.and_then(|record| record.changes.parameters);
+        self.summary.extension_v4.catalog.resume_from_record(latest.and_then(|record| record.catalog));
         later_model.iter().for_each(|model| self.resume_from_model(model));
         let first_round = self.summary.counters.get_oldest_unpublished_round();
         self.record_loss(first_round, Loss::Blocks { height, next_version, acked_height: block.height });

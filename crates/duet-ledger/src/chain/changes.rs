@@ -5,13 +5,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{
     Digest, Geometry, MutableParameters, OperatorChanges, OperatorUpdate, ParameterOptions, Parameters, Party, Round,
-    UpdateOrigin, Version,
+    Signed, UpdateOrigin, Version,
 };
 
 use super::round_size::compute_min_round_size;
 use super::summary::Summary;
 use super::{Chain, OPEN_EPOCH_COUNT};
-use crate::{Abandonment, Agreement, Approval, CosignedChange, LedgerError, Manifest, Rules};
+use crate::{
+    Abandonment, Agreement, Approval, CatalogUpdate, CosignedChange, Endorsement, LedgerError, Manifest, Rules,
+};
 
 impl CosignedChange {
     /// Returns the options of a change that sets any part of the retention.
@@ -62,6 +64,7 @@ impl Summary {
 
     /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
     pub(super) fn seal_change_round(&mut self) {
+        self.seal_catalog_round();
         let parameters = self.get_waiting_parameters();
         let Summary { rules, counters, extension, extension_v3, extension_v4 } = self;
         if let Some(ScheduledChange { round: round @ None, .. }) = &mut extension.changes.scheduled
@@ -179,7 +182,9 @@ impl Chain {
     /// Returns the operator updates of the next version, in the order in which they are applied. They are final once its
     /// round is sealed.
     pub fn list_next_updates(&self) -> Vec<OperatorUpdate> {
-        self.get_due_reversal().into_iter().chain(self.get_next_change().and_then(Approval::get_update)).collect()
+        let restore = self.get_next_change().and_then(Approval::get_update);
+        let catalog_update = self.get_next_catalog_update().map(CatalogUpdate::get_update);
+        [self.get_due_reversal(), restore, catalog_update].into_iter().flatten().collect()
     }
 
     /// Returns whether the open round has no upload and follows a version with a reversal. It may then be sealed.
@@ -191,7 +196,6 @@ impl Chain {
 
     /// Returns whether `agreement` takes effect if it is in the next block, which has `rules`.
     pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement, rules: Rules) -> bool {
-        let key = &self.deployment.get_profile(Party::Helper).keys.identity;
         let is_in_turn = || match (&approval.change, self.get_scheduled_change()) {
             (CosignedChange::Abandon(abandonment), _) => {
                 rules >= Rules::V4 && self.check_abandonment(abandonment).is_ok()
@@ -203,10 +207,16 @@ impl Chain {
             && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
             && self.check_geometry(&approval.change).is_ok()
             && (self.get_retention_policy().is_some() || approval.change.find_retention_options().is_none())
-            && endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
-            && endorsement.value.approval_hash == approval.compute_hash()
-            && endorsement.verify(key, self.deployment.get_id()).is_ok()
+            && self.is_endorsed(endorsement, approval.compute_hash())
             && is_in_turn()
+    }
+
+    /// Returns whether the helper has signed `endorsement` for `hash`, in an epoch that is still open.
+    pub(super) fn is_endorsed(&self, endorsement: &Signed<Endorsement>, hash: Digest) -> bool {
+        let key = &self.deployment.get_profile(Party::Helper).keys.identity;
+        endorsement.value.epoch.saturating_add(OPEN_EPOCH_COUNT) > self.get_epoch()
+            && endorsement.value.approval_hash == hash
+            && endorsement.verify(key, self.deployment.get_id()).is_ok()
     }
 
     /// Returns the error that an administrator gets for `approval`.
@@ -236,17 +246,24 @@ impl Chain {
         let compute_hash = |update: OperatorUpdate| update.compute_hash();
         OperatorChanges {
             change_count: previous.change_count + u64::from(approval.is_some()),
-            parameters: approval.map_or(previous.parameters, |_| self.state.summary.extension.changes.parameters),
+            parameters: self.derive_next_parameters(),
             reversal: previous.next_reversal,
             restore: approval.and_then(Approval::get_update).map(compute_hash),
             next_reversal: manifest.get_reversal(self.get_next_version()).map(compute_hash),
         }
     }
 
+    /// Returns the changed parameters in the record of the next version.
+    pub(super) fn derive_next_parameters(&self) -> Option<MutableParameters> {
+        let previous = self.get_latest_version().and_then(|version| version.record.changes.parameters);
+        self.get_next_change().map_or(previous, |_| self.state.summary.extension.changes.parameters)
+    }
+
     /// Returns the operator updates that are certain to be applied and not yet published.
     pub(super) fn list_pending_updates(&self) -> impl Iterator<Item = OperatorUpdate> + use<> {
         let restore = self.get_scheduled_change().and_then(|scheduled| scheduled.approval.get_update());
-        self.get_due_reversal().into_iter().chain(restore)
+        let catalog_update = self.get_scheduled_catalog_update().map(|(_, update)| update.get_update());
+        [self.get_due_reversal(), restore, catalog_update].into_iter().flatten()
     }
 
     /// Returns whether no version in `kept` needs the part. See [`Chain::is_garbage`].
@@ -260,6 +277,10 @@ impl Chain {
         let pending_parts = match origin {
             UpdateOrigin::Reversal(version) if version >= self.get_next_version() => return false,
             UpdateOrigin::Restore(number) if number >= self.get_change_count() => return false,
+            UpdateOrigin::Catalog(number) if number >= self.get_catalog_update_count() => return false,
+            UpdateOrigin::Catalog(number) => self
+                .get_scheduled_catalog_update()
+                .and_then(|(_, update)| (update.sequence_number == number).then_some(&update.parts)),
             UpdateOrigin::Restore(number) if self.get_replacement().get(&index) == Some(&(number, hash)) => {
                 return false;
             }

@@ -116,7 +116,7 @@ impl Checkpoint {
 
     fn has_valid_operator_updates(&self) -> bool {
         self.operator_updates.iter().all(|(version, updates)| {
-            self.history.get(version).is_some_and(|version| version.record.changes.lists_updates(updates))
+            self.history.get(version).is_some_and(|version| version.record.lists_updates(updates))
         })
     }
 

@@ -70,6 +70,12 @@ impl Chain {
         {
             execution.execute_change(&agreement.approval, body);
         }
+        if let Some(agreement) = body.catalog_agreement.as_ref().filter(|_| body.agreement.is_none())
+            && body.rules >= Rules::V4
+            && self.accepts_catalog_agreement(agreement)
+        {
+            execution.delta.summary.schedule_catalog_update(agreement.update.clone());
+        }
         execution.delta.summary.seal_change_round();
         // Signatures take most of the time, and the helper starts on a block only when the leader has executed it.
         let submissions = body.submissions.par_iter().with_min_len(MIN_RECEIPTS_PER_THREAD);
@@ -198,11 +204,12 @@ impl Execution<'_> {
         self.delta.summary.rules >= rules
     }
 
-    /// Returns whether an upload was listed, a round was sealed or published, or data was abandoned. Version 0 is the same in
-    /// every chain.
+    /// Returns whether an upload or a catalog update was listed, a round was sealed or published, or data was abandoned.
+    /// Version 0 is the same in every chain.
     fn has_changed_rounds(&self) -> bool {
         !self.delta.batches.is_empty()
             || self.delta.abandonment.is_some()
+            || self.delta.summary.extension_v4.catalog.count != self.chain.get_catalog_update_count()
             || self.delta.summary.counters.open_round != self.chain.get_open_round()
             || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))
     }
@@ -225,6 +232,7 @@ impl Execution<'_> {
         let summary = &mut self.delta.summary.counters;
         if let Some(round) = record.version.get_source_round() {
             self.delta.summary.extension.changes.scheduled.take_if(|scheduled| scheduled.round == Some(round));
+            self.delta.summary.extension_v4.catalog.scheduled.take_if(|(scheduled_round, _)| *scheduled_round == round);
             summary.round_hashes.remove(&round);
         }
         summary.next_version = Version(record.version.0 + 1);

@@ -1,6 +1,7 @@
 //! The state that the co-signed blocks produce. It is the same on both operators.
 
 mod abandonment;
+mod catalog;
 mod changes;
 mod checkpoint;
 mod execution;
@@ -209,6 +210,7 @@ impl Chain {
             changes: self.derive_next_changes(manifest),
             gram_hash: manifest.compute_gram_hash(),
             losses: self.derive_next_losses(),
+            catalog: self.derive_next_catalog(),
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use duet_protocol::{Digest, Domain, MutableParameters, Parameters, Round, Version, hash_value};
 
 use super::MAX_UNPUBLISHED_ROUNDS;
+use super::catalog::CatalogState;
 use super::changes::ChangeState;
 use super::losses::LossState;
 use super::retention::RetentionState;
@@ -72,6 +73,7 @@ pub(super) struct ExtensionV4 {
     /// The latest parameters that were agreed while the scheduled change awaited its round. That round applies them.
     pub(super) later_parameters: Option<MutableParameters>,
     pub(super) losses: LossState,
+    pub(super) catalog: CatalogState,
 }
 
 /// The first version that was published in one hour of the ledger's time.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_ledger::{
-    Batch, BlockBody, Checkpoint, Command, FileSet, LedgerError, Manifest, RetentionState, Rules, ScheduledChange,
+    AgreedCatalogUpdate, Batch, BlockBody, CatalogUpdate, Checkpoint, Command, FileSet, LedgerError, Manifest,
+    RetentionState, Rules, ScheduledChange,
 };
 use duet_protocol::{
     CosignedHeader, Digest, Loss, MutableParameters, OperatorUpdate, Party, Round, SignedVersion, UploadId, Version,
@@ -17,7 +18,8 @@ use crate::cosigning::apply_invalid_command;
 use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
-pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState);
+pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState, CatalogState);
+type CatalogState = (u64, Option<(Round, CatalogUpdate)>, Vec<AgreedCatalogUpdate>, (u64, u32, u32));
 type LossState = (BTreeMap<Version, Vec<Loss>>, FileSet, Version, BTreeMap<u32, (u64, Digest)>, [u64; 3]);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 

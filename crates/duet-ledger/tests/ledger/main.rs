@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod acked_blocks;
+mod catalog;
 mod chain;
 mod changes;
 mod checkpoint;

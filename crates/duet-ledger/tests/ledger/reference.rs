@@ -102,6 +102,7 @@ pub fn generate_body(rng: &mut ChaCha8Rng, pair: &LedgerPair) -> BlockBody {
         seal: rng.random_bool(0.2).then(|| Round(chain.get_open_round().0.saturating_sub(rng.random_range(0..2)))),
         advances_epoch: rng.random_bool(0.2),
         inherited_retention: None,
+        catalog_agreement: None,
     }
 }
 

@@ -18,7 +18,7 @@ pub(super) struct Record {
 
 impl Record {
     pub fn new(settings: &Settings, whitening: &Whitening, row: &Row) -> Self {
-        let track = RankedTrack::decode(settings, row);
+        let track = RankedTrack::decode_for_recommendation(settings, row);
         let whitened = whitening.whiten(track.embedding);
         Self {
             direction: normalize(&whitened),

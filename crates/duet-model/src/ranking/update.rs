@@ -17,6 +17,7 @@ use crate::ranking_row::{RankedTrack, get_usable_lanes};
 use crate::row::{COUNT_LANE, LANE_COUNT, Row, count_local_raters};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::settings::Settings;
+use crate::status::is_removed;
 
 /// The fewest and the most cover candidates that a session fetches.
 const COVER_CANDIDATE_COUNTS: (usize, usize) = (4, 16);
@@ -84,7 +85,11 @@ impl TrainingRule for RankingRule {
         targets.sort_by_key(|&index| Reverse(histories[index].first_session));
         targets.truncate(slot_count);
 
-        let contributions = compute_contributions(settings, &input, &histories, &targets, slot_count);
+        let mut contributions = compute_contributions(settings, &input, &histories, &targets, slot_count);
+        for contribution in contributions.iter_mut().filter(|contribution| is_removed(contribution.fetched)) {
+            let cover = Contribution::sample_cover(settings, contribution.fetched, rng);
+            *contribution = Contribution { is_uncounted: contribution.is_uncounted, ..cover };
+        }
         let lanes = encode_contributions(settings, &contributions, targets.len(), rng);
         let mut rows = Vec::from_iter(targets.iter().map(|&index| input.ratings[index].row).zip(lanes));
         targets
@@ -141,9 +146,9 @@ fn compute_contributions<'a>(
         return Vec::new();
     }
     let values = Vec::from_iter(input.ratings.iter().map(|rating| settings.standardize_rating(rating.value)));
-    let residuals =
-        values.iter().zip(input.rated_rows).map(|(value, row)| value - RankedTrack::decode_bias(settings, row));
-    let offset = residuals.sum::<f32>() / (values.len() as f32 + OFFSET_PRIOR);
+    let usable_ratings = values.iter().zip(input.rated_rows).filter(|(_, row)| !is_removed(row));
+    let residuals = usable_ratings.clone().map(|(value, row)| value - RankedTrack::decode_bias(settings, row));
+    let offset = residuals.sum::<f32>() / (usable_ratings.count() as f32 + OFFSET_PRIOR);
     let newest_session = histories.iter().map(|history| history.first_session).max().unwrap_or_default();
     let weights = values
         .iter()
@@ -151,7 +156,8 @@ fn compute_contributions<'a>(
         .map(|(&value, history)| compute_weight(value, newest_session - history.first_session));
     let (row_count, signal_count) =
         if input.skips_padding { (values.len(), targets.len()) } else { (MAX_RATING_COUNT, slot_count) };
-    let rows = input.rated_rows.iter().zip(weights).chain(iter::repeat((&PADDING_ROW, 0.0)));
+    let rows = input.rated_rows.iter().zip(weights).map(|(row, weight)| (row, weight * f32::from(!is_removed(row))));
+    let rows = rows.chain(iter::repeat((&PADDING_ROW, 0.0)));
     let taste = Taste::new(settings, input.gram, rows.take(row_count));
     let signal_norm = Policy::new(input.min_round_size).signal_norm;
     let create_contribution = |&index: &usize| Contribution {

@@ -89,6 +89,7 @@ impl Fixture {
             serving_hash: None,
             gram_hash: None,
             losses: Vec::new(),
+            catalog: None,
         };
         SignedVersion { header: self.sign_header(Digest::default(), record.compute_hash()), record }
     }

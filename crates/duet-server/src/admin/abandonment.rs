@@ -21,7 +21,7 @@ impl Admin {
     pub fn prepare_abandonment(&self, files: LostFiles, shards: Vec<(u32, Vec<Row>)>) -> Restore {
         let encode_part = |(index, rows): (u32, Vec<Row>)| {
             let rows = self.deployment.get_parameters().get_shard_rows(index).zip(rows).collect();
-            let bytes = UpdatePart { rows, rescaling: None }.encode();
+            let bytes = UpdatePart { rows, ..UpdatePart::default() }.encode();
             ((index, hash_bytes(&bytes)), bytes)
         };
         let (replacement, parts) = shards.into_iter().map(encode_part).unzip();

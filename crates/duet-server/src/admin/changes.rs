@@ -43,7 +43,7 @@ impl Admin {
         let (mut row_count, mut hashes, mut parts) = (0, Vec::new(), Vec::new());
         for shard_index in 0..parameters.get_shard_count() {
             let rows = parameters.get_shard_rows(shard_index).filter_map(|index| Some((index, get_row(index)?)));
-            let part = UpdatePart { rows: rows.collect(), rescaling };
+            let part = UpdatePart { rows: rows.collect(), rescaling, ..UpdatePart::default() };
             if !part.rows.is_empty() {
                 let bytes = part.encode();
                 row_count += part.rows.len() as u32;
@@ -77,7 +77,7 @@ impl Admin {
     pub async fn download_operator_updates(&self, version: Version) -> Result<Vec<(OperatorUpdate, Vec<UpdatePart>)>> {
         let record = self.get_version(version).await?.record;
         let updates = self.primary.call_with_retry(GetOperatorUpdates { version }, CALL_TIMEOUT).await?;
-        ensure!(record.changes.lists_updates(&updates), "the operator updates of version {version} are not retained");
+        ensure!(record.lists_updates(&updates), "the operator updates of version {version} are not retained");
         let mut result = Vec::new();
         for update in updates {
             let parts = self.download_parts(&update, &record).await?;

@@ -1,6 +1,7 @@
 //! The calls of an operator's administrator.
 
 mod abandonment;
+mod catalog;
 mod changes;
 mod distribution;
 
@@ -18,6 +19,7 @@ use duet_transport::{Client, Side};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+pub use self::catalog::{CatalogOutcome, CatalogRequest};
 pub use self::changes::Restore;
 use crate::PrimaryClient;
 use crate::api::{

@@ -4,7 +4,7 @@ use duet_control::WorkerInfo;
 use duet_ledger::BlobId;
 use duet_protocol::Payload;
 
-use super::method::{ADMIN, PEER_WORKER, WORKER, define_methods};
+use super::method::{ADMIN, COORDINATOR, PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
 
 define_methods! {
@@ -13,7 +13,7 @@ define_methods! {
     /// Stores a blob durably on this worker.
     Worker StoreBlob { id: BlobId, bytes: Payload } -> Result<(), Failure>, callers: [WORKER, ADMIN], bulk: true;
     /// Returns a blob from this worker's disk or, if `searches_operator`, from any of its operator's nodes.
-    Worker ReadBlob { id: BlobId, searches_operator: bool } -> Payload, callers: [WORKER, ADMIN, PEER_WORKER], bulk: true;
+    Worker ReadBlob { id: BlobId, searches_operator: bool } -> Payload, callers: [WORKER, COORDINATOR, ADMIN, PEER_WORKER], bulk: true;
     /// Returns what is left of this worker's copy of a blob, unverified.
     Worker ReadDamagedCopy { id: BlobId } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns what is left of all this operator's copies of a blob, if this worker has `--share-damaged-copies`.

@@ -4,6 +4,7 @@ mod abandonment;
 mod acks;
 mod approvals;
 mod backfill;
+mod catalog;
 mod catch_up;
 mod command_log;
 mod commands;
@@ -215,6 +216,9 @@ impl Coordinator {
             .merge(self.route_ungated(PrimaryState::handle_get_final_status))
             .merge(self.route_ungated(PrimaryState::handle_configure))
             .merge(self.route_ungated(PrimaryState::handle_set_approval))
+            .merge(self.route(PrimaryState::handle_get_catalog_status))
+            .merge(self.route(PrimaryState::handle_propose_catalog_update))
+            .merge(self.route(PrimaryState::handle_endorse_catalog_update))
             .merge(self.route_ungated(PrimaryState::handle_find_lost_data))
             .merge(self.route_ungated(PrimaryState::handle_get_loss_report))
             .merge(self.route_ungated(PrimaryState::handle_is_file_abandoned))

@@ -79,6 +79,7 @@ impl History {
             serving_hash: None,
             gram_hash: None,
             losses: Vec::new(),
+            catalog: None,
         };
         let mut versions = vec![history.sign_version(record.clone(), 1)];
         for (round, list) in (0..).map(Round).zip(lists) {
@@ -154,7 +155,7 @@ fn build_list(bytes: &[u8]) -> Vec<UploadId> {
 }
 
 fn build_update() -> (OperatorUpdate, Vec<u8>) {
-    let part = UpdatePart { rows: vec![(3, [1; _])], rescaling: None }.encode();
+    let part = UpdatePart { rows: vec![(3, [1; _])], ..UpdatePart::default() }.encode();
     (OperatorUpdate { origin: UpdateOrigin::Reversal(Version(1)), parts: [(0, hash_bytes(&part))].into() }, part)
 }
 

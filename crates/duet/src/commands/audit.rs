@@ -111,9 +111,10 @@ fn print_changes(changes: &ChangeReport) {
         rows_read_from,
         operator_update_row_count,
         parameter_changes,
+        catalog_updates,
         losses,
     } = changes;
-    if *reversal_count > 0 || !restore_versions.is_empty() {
+    if *reversal_count > 0 || !restore_versions.is_empty() || !catalog_updates.is_empty() {
         let restore_count = restore_versions.len();
         println!(
             "operator updates: {reversal_count} reversals and {restore_count} restores, with the signed hashes at both operators"
@@ -127,6 +128,7 @@ fn print_changes(changes: &ChangeReport) {
         }
     }
     restore_versions.iter().rev().for_each(|version| println!("restore:  version {version}"));
+    catalog_updates.iter().rev().for_each(|(version, change)| println!("catalog:  version {version}, {change}"));
     for (version, parameters) in parameter_changes.iter().rev() {
         println!("parameters from version {version}: {parameters}");
     }

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The number of rows in the catalog, fixed at the first start [default: 10000]
     #[arg(long)]
     rows: Option<u32>,
+    /// The first rows, which have tracks. `duet catalog add` assigns the others. Fixed at the first start [default: all]
+    #[arg(long, value_name = "ROWS")]
+    assigned_rows: Option<u32>,
     /// No round has fewer uploads, fixed at the first start [default: 1]
     #[arg(long, value_name = "UPLOADS")]
     min_round_size: Option<u32>,
@@ -86,6 +89,7 @@ impl Arguments {
         if !is_existing {
             options.parameters.set_default_sections();
         }
+        set_if_given(&mut options.parameters.options.assigned_rows, self.assigned_rows.map(Some));
         set_if_given(&mut options.parameters.min_round_size, self.min_round_size);
         set_if_given(&mut options.parameters.options.retained_models, self.retained_models.map(Some));
         set_if_given(&mut options.round_size, self.round_size);

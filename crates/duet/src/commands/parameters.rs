@@ -57,6 +57,9 @@ struct NewValues {
     /// The most uploads of one device that may fail the range check in an epoch, up to 255; 0 is no limit
     #[arg(long, value_name = "UPLOADS")]
     max_device_failures: Option<u8>,
+    /// The first rows, which have tracks without `duet catalog add`. Rows that it has assigned stay so
+    #[arg(long, value_name = "ROWS")]
+    assigned_rows: Option<u32>,
     /// The latest model versions that stay on disk. Lowering any retention deletes files for good
     #[arg(long, value_name = "COUNT")]
     retained_models: Option<u64>,
@@ -92,6 +95,7 @@ impl NewValues {
             checks_every_row: self.checks_every_row,
             max_device_listings: self.max_device_listings,
             max_device_failures: self.max_device_failures,
+            assigned_rows: self.assigned_rows,
             retained_models: self.retained_models,
             retained_hourly_models: self.retained_hourly_models,
             retained_daily_models: self.retained_daily_models,

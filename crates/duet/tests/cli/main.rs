@@ -25,5 +25,6 @@ mod setup;
 mod standalone;
 mod status;
 mod support;
+mod tracks;
 mod train;
 mod worker_faults;

@@ -38,6 +38,7 @@ async fn imported_embeddings_become_version_0_and_export_again() {
     assert_failure(path, &import_draft, "import before `duet join`").await;
     std::fs::remove_file(draft.get_operator(Party::Leader).get_deployment_path()).unwrap();
     let output = run_duet(path, &import_draft).await;
+    assert!(output.contains("\noptions.assigned_rows = 1500 "), "{output}");
     let hash = serde_json::from_str(output.split_once("initial_model_hash = ").unwrap().1).unwrap();
     let cluster = create_cluster("cluster", Some(hash));
     cluster.start_all().unwrap();

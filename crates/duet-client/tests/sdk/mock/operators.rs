@@ -185,6 +185,7 @@ impl Operators {
             serving_hash: None,
             gram_hash: None,
             losses: Vec::new(),
+            catalog: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
         self.versions.push((SignedVersion { record, header }, self.next_rows.clone()));

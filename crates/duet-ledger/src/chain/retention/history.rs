@@ -150,7 +150,7 @@ impl Chain {
             // A record that the chain already holds is not replaced.
             let record = &self.get_version(signed.record.version).unwrap_or(signed).record;
             let is_valid = manifest.as_ref().is_none_or(|manifest| manifest.matches(record))
-                && (operator_updates.is_empty() || record.changes.lists_updates(operator_updates));
+                && (operator_updates.is_empty() || record.lists_updates(operator_updates));
             is_valid.then_some(()).ok_or(LedgerError::ManifestMismatch(record.version))
         })
     }

@@ -121,7 +121,7 @@ impl Chain {
     pub fn lacks_operator_updates(&self, version: Version) -> bool {
         version >= self.retention.kept.find_first_updated_version(&self.state)
             && !self.state.operator_updates.contains_key(&version)
-            && self.get_version(version).is_some_and(|signed| !signed.record.changes.lists_updates(&[]))
+            && self.get_version(version).is_some_and(|signed| !signed.record.lists_updates(&[]))
     }
 
     /// Returns the published versions whose models are retained, oldest first.

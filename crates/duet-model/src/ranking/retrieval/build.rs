@@ -14,6 +14,7 @@ use crate::ranking::index::INDEX_RIDGE;
 use crate::ranking::record::Record;
 use crate::row::Row;
 use crate::settings::Settings;
+use crate::status::is_available;
 
 /// The centroids are trained on this many tracks each.
 const SAMPLES_PER_CLUSTER: usize = 20;
@@ -35,12 +36,13 @@ impl Index {
     /// `entries` has one entry for each row, in order.
     pub(super) fn from_entries(gram: &Gram, entries: &[Entry]) -> Self {
         let shape = IndexShape::new(entries.len() as u32);
-        let mut order = Vec::from_iter(entries.iter().map(|entry| (Reverse(entry.length_level), entry.row)));
+        let mut order =
+            Vec::from_iter(entries.iter().filter_map(|entry| Some((Reverse(entry.length_level), entry.get_row()?))));
         order.sort_unstable();
         let mut rows = Vec::from_iter(order.into_iter().map(|(_, row)| row));
-        let mut public_rows = Vec::from_iter(rows.drain(..shape.public_count as usize));
+        let mut public_rows = Vec::from_iter(rows.drain(..rows.len().min(shape.public_count as usize)));
         public_rows.sort_unstable();
-        // The embedding of a track without a rater is its random initial value.
+        // The embedding of a track without a rater or a seed is its random initial value.
         rows.retain(|&row| entries[row as usize].get_popularity() > 1.0);
 
         let cluster_count = count_clusters(rows.len() as u32) as usize;
@@ -69,7 +71,11 @@ impl Index {
 
 pub(super) fn encode_rows(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = (u32, Row)>) -> Vec<Entry> {
     let whitening = Whitening::new(Some(gram), INDEX_RIDGE);
-    rows.map(|(index, row)| Entry::new(index, &Record::new(settings, &whitening, &row))).collect()
+    let encode_row = |(index, row)| {
+        let entry = Entry::new(index, &Record::new(settings, &whitening, &row));
+        if is_available(&row) { entry } else { Entry::create_unused(index) }
+    };
+    rows.map(encode_row).collect()
 }
 
 /// Returns the directions of up to `max_count` of `rows`. Long embeddings are preferred, because they are recommended most.

@@ -53,6 +53,11 @@ impl Entry {
         }
     }
 
+    /// Returns the entry of a row without an available track, which counts as unused.
+    pub(super) fn create_unused(row: u32) -> Self {
+        Self { row, ..Self::zeroed() }
+    }
+
     /// Returns the track's row index, or `None` if the entry is unused.
     pub fn get_row(&self) -> Option<u32> {
         (self.popularity.0 != 0).then_some(self.row)

@@ -17,6 +17,7 @@ use crate::ranking::taste::compute_weight;
 use crate::row::Row;
 use crate::session::MAX_RATING_COUNT;
 use crate::settings::Settings;
+use crate::status::is_available;
 
 /// A cluster states the longest length in its pages at these offsets.
 const STATED_OFFSETS: [u32; 4] = [0, 2, 8, 32];
@@ -81,10 +82,11 @@ impl PublicIndex {
     }
 
     /// Encodes the fetched `rows` of the ratings in `library`, and selects their pages. A row is `None` if the fetch lacks it.
+    /// A removed track counts as absent.
     ///
     /// It computes the same number of products for any library, because the page fetch follows it.
     pub fn locate_tracks(&self, settings: &Settings, library: &Library, rows: &[Option<Row>]) -> OwnTracks {
-        let get_row = |index: usize| Some((library.ratings.get(index)?.row, (*rows.get(index)?)?));
+        let get_row = |index: usize| Some((library.ratings.get(index)?.row, rows.get(index)?.filter(is_available)?));
         let padded_rows = (0..MAX_RATING_COUNT).map(|index| get_row(index).unwrap_or((0, [1; _])));
         let landmarks = self.decode_landmarks();
         let entries = encode_rows(settings, &self.gram, padded_rows);

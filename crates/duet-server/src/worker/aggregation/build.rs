@@ -88,7 +88,7 @@ impl Builder {
         );
         if let Some(inputs) = growth {
             let _slot = self.bulk_slots.acquire().await?;
-            let shard = grow_shard(&self.updater, &self.compute, (round, index, base.rule), &inputs).await?;
+            let shard = grow_shard(&self.updater, &self.compute, (round, index, base), &inputs).await?;
             return self.finish_build((round, index, base), shard, Verification::Checksum).await.map(drop);
         }
         tokio::select! {

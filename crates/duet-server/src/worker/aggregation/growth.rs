@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use duet_control::GrowthInputs;
 use duet_control::aggregation::WidthHistory;
+use duet_control::{BaseShard, GrowthInputs};
 use duet_dpf::{LANE_COUNT, ROW_BYTES, Row, ServingRow};
-use duet_model::{GramSums, GuardState, Rule};
+use duet_model::{GramSums, GuardState, Rule, TrackStatus};
 use duet_protocol::{Geometry, Round, UpdatePart};
 
 use super::shard::{ComputedShard, ShardUpdater, encode_blobs};
@@ -28,7 +28,7 @@ struct PartialShard {
 pub(super) async fn grow_shard(
     updater: &Arc<ShardUpdater>,
     compute: &Compute,
-    (round, index, rule): (Round, u32, Rule),
+    (round, index, BaseShard { rule, assigned_row_count, .. }): (Round, u32, BaseShard),
     inputs: &GrowthInputs,
 ) -> Result<ComputedShard> {
     let (geometry, mut shard) = (inputs.geometry, PartialShard::default());
@@ -52,7 +52,12 @@ pub(super) async fn grow_shard(
         let PartialShard { mut rows, mut serving_rows, guard_state, next_reversal, has_memory_error } = shard;
         let (row_count, zero_row) = (geometry.get_shard_rows(index).len(), [0; LANE_COUNT]);
         rows.resize(row_count, zero_row);
-        serving_rows.resize(row_count, ServingRow::new(&zero_row, WidthHistory::decode([0; 3]).encode()));
+        let new_rows = geometry.get_shard_rows(index).skip(serving_rows.len()).map(|row_index| {
+            let mut row = ServingRow::new(&zero_row, WidthHistory::decode([0; 3]).encode());
+            row.set_status(TrackStatus::Active.update_assignment(row_index < assigned_row_count) as u8);
+            row
+        });
+        serving_rows.extend(new_rows);
         let settings = &updater.identity.deployment.get_parameters().learning;
         let sum_gram = || Arc::new(GramSums::from_rows(settings, serving_rows.iter().map(|row| row.decode())));
         let gram_sums = (rule == Rule::Ranking).then(sum_gram);

@@ -8,7 +8,7 @@ use duet_control::BaseShard;
 use duet_control::aggregation::{ShardVerifier, WidthHistory};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Findings, GramSums, Guard, GuardOptions, GuardState, Rule, Settings};
+use duet_model::{Findings, GramSums, Guard, GuardOptions, GuardState, Rule, Settings, TrackStatus};
 use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 
 use super::fingerprint::Fingerprint;
@@ -32,6 +32,7 @@ pub(super) struct ShardInputs {
     guard: Option<Guard>,
     allows_4_bits: bool,
     first_row: u32,
+    assigned_row_count: u32,
     base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
 }
@@ -39,6 +40,7 @@ pub(super) struct ShardInputs {
 /// What the preceding version's serving shard records about earlier rounds.
 pub(super) struct ShardHistory {
     pub(super) widths: Vec<WidthHistory>,
+    statuses: Vec<TrackStatus>,
     guard_state: GuardState,
 }
 
@@ -82,14 +84,16 @@ impl ShardUpdater {
         let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
         let Some(hash) = base.serving_hash else {
             let widths = vec![WidthHistory::decode([0; 3]); row_count];
-            return Ok(ShardHistory { widths, guard_state: GuardState::default() });
+            let statuses = vec![TrackStatus::default(); row_count];
+            return Ok(ShardHistory { widths, statuses, guard_state: GuardState::default() });
         };
         let has_reversal = base.reversal_hash.is_some();
         let id = BlobId::ServingShard { version: round.get_input_version(), index, hash, has_reversal };
         let bytes = self.storage.load_blob(id, &[]).await?;
         let (rows, trailer) = split_serving_shard(&bytes, row_count)?;
         let widths = rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect();
-        Ok(ShardHistory { widths, guard_state: GuardState::decode(trailer)? })
+        let statuses = rows.iter().map(|row| TrackStatus::decode(row.get_status())).collect();
+        Ok(ShardHistory { widths, statuses, guard_state: GuardState::decode(trailer)? })
     }
 
     pub(super) async fn load_inputs(&self, round: Round, index: u32, base: BaseShard) -> Result<ShardInputs> {
@@ -110,14 +114,13 @@ impl ShardUpdater {
             // A round without uploads says nothing about the next ones.
             allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(rule, catalog_rows),
             first_row: range.start,
+            assigned_row_count: base.assigned_row_count,
             base_bytes: bytes,
             updates: Vec::new(),
         };
         let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
-        let restores = base.replacement.into_iter().chain(base.restore);
-        for (origin, hash) in
-            reversal.into_iter().chain(restores.map(|(number, hash)| (UpdateOrigin::Restore(number), hash)))
-        {
+        let replacement = base.replacement.map(|(number, hash)| (UpdateOrigin::Restore(number), hash));
+        for (origin, hash) in [reversal, replacement, base.update].into_iter().flatten() {
             let bytes = self.storage.load_blob(BlobId::UpdatePart { origin, index, hash }, &[]).await?;
             inputs.updates.push((origin, UpdatePart::decode(&bytes, range.clone())?));
         }
@@ -141,8 +144,8 @@ impl ShardUpdater {
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, base_bytes, updates }: ShardInputs,
-        ShardHistory { mut widths, mut guard_state }: ShardHistory,
+        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, assigned_row_count, base_bytes, updates }: ShardInputs,
+        ShardHistory { mut widths, mut statuses, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> (Vec<(BlobId, Payload)>, Fingerprint) {
         let mut fingerprint = Fingerprint::from_bytes(&base_bytes);
@@ -150,7 +153,15 @@ impl ShardUpdater {
         drop(base_bytes);
         for (origin, part) in updates {
             let replaces_counts = matches!(origin, UpdateOrigin::Restore(_)) && part.rescaling.is_none();
+            for offset in part.removed_rows.iter().map(|row_index| (row_index - first_row) as usize) {
+                statuses[offset] = statuses[offset].add_removal();
+            }
             let changes = part.apply_to(origin, first_row, &mut rows);
+            if let UpdateOrigin::Catalog(_) = origin {
+                changes
+                    .iter()
+                    .for_each(|(row_index, _)| statuses[(row_index - first_row) as usize] = TrackStatus::Seeded);
+            }
             changes.iter().for_each(|(row_index, change)| fingerprint.add_change(row_index - first_row, change));
             if replaces_counts {
                 changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
@@ -171,6 +182,9 @@ impl ShardUpdater {
         WidthHistory::widen_shard(&mut widths, self.identity.deployment.get_parameters().catalog_rows);
         let mut serving_rows: Vec<_> =
             rows.iter().zip(widths).map(|(row, history)| ServingRow::new(row, history.encode())).collect();
+        for ((row_index, row), status) in (first_row..).zip(&mut serving_rows).zip(statuses) {
+            row.set_status(status.update_assignment(row_index < assigned_row_count) as u8);
+        }
         let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
         if let Some(findings) = check.map(|check| check.finish()) {
             self.report_findings(&findings, first_row);

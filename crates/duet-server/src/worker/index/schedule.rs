@@ -11,7 +11,7 @@ const GROWTH_DIVISOR: u64 = 4;
 pub(super) enum IndexState {
     /// The rule in force has no index.
     Unused,
-    /// There is none, or it precedes a restore or a change of the parameters.
+    /// There is none, or it precedes a restore, a change of the parameters or a catalog update.
     Missing,
     /// It still serves phones, but its successor is due.
     Outdated,
@@ -24,7 +24,8 @@ pub(super) fn classify_index(
     index: Option<&IndexRecord>,
 ) -> IndexState {
     let settings = first_parameters.apply_changes(latest.changes.parameters).learning;
-    match index.filter(|index| index.change_count >= latest.changes.change_count) {
+    let min_version = latest.catalog.map(|catalog| catalog.last_version).unwrap_or_default();
+    match index.filter(|index| index.change_count >= latest.changes.change_count && index.version >= min_version) {
         _ if settings.rule != Rule::Ranking => IndexState::Unused,
         None => IndexState::Missing,
         Some(index) => {
@@ -56,6 +57,7 @@ mod tests {
                 changes: Default::default(),
                 gram_hash: None,
                 losses: Default::default(),
+                catalog: None,
             };
             latest.changes.change_count = change_count;
             let version = Version(index_version);

@@ -81,6 +81,7 @@ fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
             serving_hash: None,
             gram_hash: None,
             losses: Vec::new(),
+            catalog: None,
             changes: Default::default(),
         };
         previous_hash = record.compute_hash();

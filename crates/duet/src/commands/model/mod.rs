@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{MutableParameters, Parameters, Version};
 use duet_server::{Admin, RetainedModel};
-use duet_training::model_file::{export_embeddings, import_embeddings, read_rows};
+use duet_training::model_file::{EmbeddingFile, export_embeddings, import_embeddings, read_rows};
 
 use crate::operator::ConfigArgument;
 use crate::runtime;
@@ -32,7 +32,7 @@ enum Action {
     /// Make version 0 from an embedding file
     ///
     /// Each operator runs this twice. Before `duet join` it prints the initial_model_hash to add to the parameters. Once
-    /// the nodes run, it gives them the rows. Rows beyond the file's, up to catalog_rows, are reserved for new tracks.
+    /// the nodes run, it gives them the rows. Rows beyond the file's, up to catalog_rows, are left for `duet catalog add`.
     Import {
         /// A .npy or .safetensors matrix of floats between -4 and 4, with a row for each track and at most 64 columns
         file: PathBuf,
@@ -120,8 +120,16 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
             deployment_path.display()
         );
         println!(
-            "# Add this line to [parameters] at both operators before `duet join`. Start the nodes, then import again."
+            "# Add this to [parameters] at both operators before `duet join`. Start the nodes, then import again."
         );
+        let row_count = EmbeddingFile::read(path, *catalog_rows)?.get_row_count();
+        if row_count < *catalog_rows as usize && parameters.options.assigned_rows.is_none() {
+            let comment = "leaves the other rows for `duet catalog add`";
+            match config.has_table_header("parameters.options")? {
+                false => println!("options.assigned_rows = {row_count}  # This line {comment}."),
+                true => println!("# In [parameters.options], assigned_rows = {row_count} {comment}."),
+            }
+        }
         println!("initial_model_hash = \"{hash}\"");
         return Ok(());
     };

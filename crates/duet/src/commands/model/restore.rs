@@ -13,6 +13,7 @@ use duet_training::model_file::EmbeddingFile;
 use super::choose_version;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
+use crate::row_list::parse_selection;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").args(["file", "model_version"]).required(true).multiple(true))]
@@ -99,32 +100,4 @@ fn count_discarded_contributions(current_rows: &[Row], get_restored_row: impl Fn
         u64::try_from(difference).ok()
     };
     (0..).zip(current_rows).filter_map(count_in_row).sum()
-}
-
-/// Returns for each of `row_count` rows whether `list` names it.
-fn parse_selection(list: &str, row_count: usize) -> Result<Vec<bool>> {
-    let mut selection = vec![false; row_count];
-    for entry in list.split_whitespace().flat_map(|word| word.split_terminator(',')) {
-        let (first, last) = entry.split_once('-').unwrap_or((entry, entry));
-        let bounds = first.parse::<usize>().ok().zip(last.parse().ok()).filter(|(first, last)| first <= last);
-        let (first, last) =
-            bounds.with_context(|| format!("{entry:?} is neither a row index nor a range such as 100-199"))?;
-        ensure!(last < row_count, "row {last} does not exist; the source has {row_count} rows");
-        selection[first..=last].fill(true);
-    }
-    Ok(selection)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_selection_has_indices_and_inclusive_ranges() {
-        assert_eq!(parse_selection("5,1-2,\n2 ", 6).unwrap(), [false, true, true, false, false, true]);
-        for (list, expected) in [("6", "row 6 does not exist"), ("3-1", "neither"), ("-1", "neither"), ("a", "neither")]
-        {
-            assert!(parse_selection(list, 6).unwrap_err().to_string().contains(expected), "{list}");
-        }
-    }
 }

@@ -381,6 +381,7 @@ pub fn format_name(id: BlobId) -> String {
         BlobId::UpdatePart { origin, index, hash } => match origin {
             UpdateOrigin::Reversal(version) => format!("reversal-{version}-{index}-{hash}"),
             UpdateOrigin::Restore(sequence_number) => format!("restore-{sequence_number}-{index}-{hash}"),
+            UpdateOrigin::Catalog(sequence_number) => format!("catalog-{sequence_number}-{index}-{hash}"),
         },
     }
 }
@@ -399,6 +400,7 @@ fn parse_name(name: &str) -> Option<BlobId> {
                 "serving" | "marked" => BlobId::ServingShard { version, index, hash, has_reversal: kind == "marked" },
                 "reversal" => BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, hash },
                 "restore" => BlobId::UpdatePart { origin: UpdateOrigin::Restore(number), index, hash },
+                "catalog" => BlobId::UpdatePart { origin: UpdateOrigin::Catalog(number), index, hash },
                 _ => return None,
             }
         }

@@ -145,6 +145,7 @@ fn the_blobs_of_operator_updates_are_identified_by_their_names() {
         BlobId::ServingShard { version, index, hash, has_reversal: true },
         BlobId::UpdatePart { origin: UpdateOrigin::Reversal(version), index, hash },
         BlobId::UpdatePart { origin: UpdateOrigin::Restore(2), index, hash },
+        BlobId::UpdatePart { origin: UpdateOrigin::Catalog(2), index, hash },
     ] {
         assert_eq!(parse_name(&format_name(id)), Some(id));
     }

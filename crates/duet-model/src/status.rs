@@ -1,0 +1,85 @@
+//! A row's status in the catalog, which phones fetch with the row.
+//!
+//! The leader changes statuses without the helper's administrator, and chooses the version from which each phone trains. So
+//! no status decides whether a phone sends a rated row: an upload from the other side of a change would be alone in that
+//! row. `docs/threat-model.md` has the argument.
+
+use crate::row::{MARK_LANE, Row};
+
+/// The position of the status in [`MARK_LANE`]. The guard's mark has the bits below it.
+pub(crate) const STATUS_SHIFT: u32 = 20;
+
+/// What the operators have signed about the track in a row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum TrackStatus {
+    /// The row has a track, and no seed.
+    #[default]
+    Active,
+    /// The row's sums include a seed.
+    Seeded,
+    /// The track is in no recommendation, and has no effect on the other rows' updates.
+    Removed,
+    /// Both of the above.
+    SeededAndRemoved,
+    /// The row has no track yet. It gets no cover, and is in no recommendation.
+    Unassigned,
+}
+
+impl TrackStatus {
+    /// Decodes the result of `status as u8`. No operator that follows the protocol serves any other code.
+    pub fn decode(code: u8) -> Self {
+        match code {
+            1 => Self::Seeded,
+            2 => Self::Removed,
+            3 => Self::SeededAndRemoved,
+            4 => Self::Unassigned,
+            _ => Self::Active,
+        }
+    }
+
+    /// Returns the status of a row as a phone has fetched it.
+    pub fn from_fetched_row(row: &Row) -> Self {
+        Self::decode((row[MARK_LANE] >> STATUS_SHIFT) as u8)
+    }
+
+    /// Returns `row` as a phone fetches it with this status.
+    pub fn attach_to_row(self, mut row: Row) -> Row {
+        row[MARK_LANE] = row[MARK_LANE] & ((1 << STATUS_SHIFT) - 1) | (self as i32) << STATUS_SHIFT;
+        row
+    }
+
+    /// Returns whether the row has a track that can be recommended.
+    pub fn is_available(self) -> bool {
+        matches!(self, Self::Active | Self::Seeded)
+    }
+
+    /// Returns whether the operators have removed the track.
+    pub fn is_removed(self) -> bool {
+        matches!(self, Self::Removed | Self::SeededAndRemoved)
+    }
+
+    /// Returns the status after a removal.
+    pub fn add_removal(self) -> Self {
+        if matches!(self, Self::Seeded | Self::SeededAndRemoved) { Self::SeededAndRemoved } else { Self::Removed }
+    }
+
+    /// Returns the status in a version that does or does not assign the row.
+    pub fn update_assignment(self, is_assigned: bool) -> Self {
+        match (self, is_assigned) {
+            (_, false) => Self::Unassigned,
+            (Self::Unassigned, true) => Self::Active,
+            _ => self,
+        }
+    }
+}
+
+/// Returns whether the track of a fetched row can be recommended.
+pub(crate) fn is_available(row: &Row) -> bool {
+    TrackStatus::from_fetched_row(row).is_available()
+}
+
+/// Returns whether the track of a fetched row is removed.
+pub(crate) fn is_removed(row: &Row) -> bool {
+    TrackStatus::from_fetched_row(row).is_removed()
+}

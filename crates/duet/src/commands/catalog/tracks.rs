@@ -1,0 +1,113 @@
+//! `duet catalog add` and `duet catalog remove`. Only the added rows go to the standard output.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use duet_config::files;
+use duet_control::WorkerState;
+use duet_model::MAX_SEED_PRIOR;
+use duet_protocol::{Round, hash_bytes};
+use duet_server::{Admin, CatalogOutcome, CatalogRequest};
+use duet_training::model_file::EmbeddingFile;
+use tokio::time::{Instant, sleep};
+
+use crate::operator::ConfigArgument;
+use crate::row_list::parse_selection;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The command stops waiting after this time. The update stays agreed.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// The default prior while no version has a Gram matrix. It is the mean rater count of an import that has none.
+const INITIAL_PRIOR: u32 = 200;
+
+#[derive(clap::Args)]
+pub struct AddArguments {
+    /// A .npy or .safetensors file with a row for each new track, in the space of `duet model export`. A row of zeros gets no seed
+    file: PathBuf,
+    /// Under the ranking rule, the number of raters as which each track ranks [default: the file's rater_counts, or else that of
+    /// a typical rating's track]
+    #[arg(long, value_name = "RATERS", value_parser = clap::value_parser!(u32).range(1..=MAX_SEED_PRIOR.into()))]
+    prior: Option<u32>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct RemoveArguments {
+    /// The indices of the rows, such as 7,100-199
+    #[arg(long, value_name = "LIST")]
+    rows: Option<String>,
+    /// Read that list from a file, in which white space may also separate the entries
+    #[arg(long, value_name = "FILE")]
+    rows_file: Option<PathBuf>,
+}
+
+pub async fn add_tracks(config: &ConfigArgument, AddArguments { file: path, prior }: AddArguments) -> Result<()> {
+    let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
+    let file = EmbeddingFile::read(&path, u32::MAX)?;
+    let changed_parameters = admin.get_catalog_status().await?.parameters;
+    let rule = deployment.get_first_parameters().apply_changes(Some(changed_parameters)).learning.rule;
+    let default_prior = admin.get_latest_gram().await?.map_or(INITIAL_PRIOR, |gram| gram.get_typical_rater_count());
+    let mut seeds = file.list_seeds(rule, default_prior).with_context(|| format!("cannot add {}", path.display()))?;
+    seeds.iter_mut().flatten().for_each(|seed| seed.prior = prior.unwrap_or(seed.prior));
+    let request = CatalogRequest::Add { seeds, input_hash: hash_bytes(&std::fs::read(&path)?) };
+    let outcome = admin.update_catalog(&request).await?;
+    let lines = String::from_iter(outcome.update.change.get_added_rows().map(|row| format!("{row}\n")));
+    std::io::stdout().write_all(lines.as_bytes()).context("cannot print the rows; repeat the command")?;
+    report_outcome(&admin, outcome).await;
+    Ok(())
+}
+
+pub async fn remove_tracks(
+    config: &ConfigArgument,
+    RemoveArguments { rows, rows_file }: RemoveArguments,
+) -> Result<()> {
+    let admin = config.open_admin()?;
+    let list = rows_file.as_deref().map(files::read_text).transpose()?.or(rows).unwrap_or_default();
+    let selection = parse_selection(&list, admin.get_catalog_status().await?.unassigned_rows.end as usize)?;
+    let rows = Vec::from_iter((0..).zip(selection).filter_map(|(row, is_selected)| is_selected.then_some(row)));
+    ensure!(!rows.is_empty(), "the list names no row");
+    report_outcome(&admin, admin.update_catalog(&CatalogRequest::Remove(rows)).await?).await;
+    Ok(())
+}
+
+async fn report_outcome(admin: &Admin, CatalogOutcome { update, is_repeated }: CatalogOutcome) {
+    let subject = if is_repeated { "An earlier command had this input" } else { "Agreed" };
+    eprintln!("{subject}: {}.", update.change);
+    let version = update.round.get_output_version();
+    match wait_for_publication(admin, update.round).await {
+        None => eprintln!("It is in effect from version {version} on."),
+        Some(cause) => eprintln!("It takes effect in version {version}, which is not served yet: {cause}."),
+    }
+}
+
+/// Returns once all active workers serve the version of `round`, or else why they do not.
+async fn wait_for_publication(admin: &Admin, round: Round) -> Option<String> {
+    let (version, deadline) = (Some(round.get_output_version()), Instant::now() + PUBLICATION_TIMEOUT);
+    loop {
+        let cause = match admin.get_synchronized_status().await {
+            Ok(status) if status.open_round == round && status.is_paused => return Some("rounds are paused".into()),
+            Ok(status)
+                if status.open_round == round && (1..status.min_round_size).contains(&status.open_upload_count) =>
+            {
+                return Some(format!(
+                    "its round has {} of {} uploads",
+                    status.open_upload_count, status.min_round_size
+                ));
+            }
+            Ok(status) => {
+                let mut workers = status.workers.iter().filter(|worker| worker.state == WorkerState::Active);
+                if status.published_version >= version && workers.all(|worker| worker.load.loaded_version >= version) {
+                    return None;
+                }
+                "see `duet status`".into()
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        if Instant::now() >= deadline {
+            return Some(cause);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,193 @@
+//! `duet catalog add` and `duet catalog remove` on a running cluster.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use duet_client::{MemoryStorage, Rating};
+use duet_local::{LocalCluster, NodeRole};
+use duet_model::TrackStatus::{Active, Removed, Seeded, SeededAndRemoved, Unassigned};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Row, Rule, Settings, TrackStatus};
+use duet_protocol::{Party, Version};
+use duet_training::model_file::export_embeddings;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use crate::support::phones::Phones;
+use crate::support::{assert_failure, build_command, collect_output, run_duet, start_cluster_with, wait_until};
+
+const ASSIGNED_ROW_COUNT: u32 = 1000;
+
+async fn start_cluster(rule: Rule) -> (TempDir, LocalCluster) {
+    start_cluster_with(|options| {
+        options.parameters.learning.rule = rule;
+        options.parameters.options.assigned_rows = Some(ASSIGNED_ROW_COUNT);
+        options.parameters.options.retained_models = Some(20);
+    })
+    .await
+}
+
+fn format_command(cluster: &LocalCluster, party: Party, arguments: &str) -> String {
+    format!("{arguments} --config {}", cluster.get_config_path(party).display())
+}
+
+/// Writes the embeddings of `row_count` random tracks.
+fn write_tracks(directory: &Path, name: &str, row_count: usize, seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let draw_row = |_| std::array::from_fn(|lane| if lane < DIMENSION { rng.random_range(-99..100) } else { 0 });
+    let rows: Vec<Row> = (0..row_count).map(draw_row).collect();
+    export_embeddings(&directory.join(name), &Settings::default(), None, &rows).unwrap();
+}
+
+fn format_rows(rows: std::ops::Range<u32>) -> String {
+    rows.map(|row| format!("{row}\n")).collect()
+}
+
+fn list_statuses(rows: &[Option<Row>]) -> Vec<TrackStatus> {
+    rows.iter().map(|row| TrackStatus::from_fetched_row(&row.unwrap())).collect()
+}
+
+fn collect_rows(tracks: &[Rating]) -> BTreeSet<u32> {
+    tracks.iter().map(|track| track.row).collect()
+}
+
+#[tokio::test]
+async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expires() {
+    let (directory, cluster) = start_cluster(Rule::Ranking).await;
+    let (path, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
+    let run = async |arguments: &str| run_duet(path, &format_command(&cluster, Party::Leader, arguments)).await;
+    let phones = Phones::open(path).remove_send_limit();
+    let (mut phone, ratings) = (phones.open_phone(MemoryStorage::default()), [Rating { row: 1001, value: 5.0 }]);
+    let mut list_recommended_rows = async || {
+        phone.refresh_cache(&ratings, None).await.unwrap();
+        let cached = collect_rows(&phone.get_home_screen().recommend_tracks(&[], &[], 2000).unwrap());
+        let fetched = phone.recommend(&[], &Vec::from_iter(900..1200), 2000).await.unwrap();
+        assert!(collect_rows(&fetched).range(1000..).eq(cached.range(1000..)));
+        cached
+    };
+    assert_eq!(list_recommended_rows().await, (0..ASSIGNED_ROW_COUNT).collect());
+
+    let mut earlier_phone = phones.prepare_upload().await;
+    write_tracks(path, "new.npy", 100, 1);
+    assert_eq!(run("catalog add new.npy").await, format_rows(1000..1100));
+    assert_eq!(run("catalog add new.npy").await, format_rows(1000..1100));
+    let mut expected = BTreeSet::from_iter(0..1100);
+    // The pages omit a track that has neither a rater nor a seed, so only the seeded ones must all be there.
+    let recommended = list_recommended_rows().await;
+    assert!(recommended.is_subset(&expected) && recommended.range(1000..).count() == 100);
+
+    assert_eq!(run("catalog remove --rows 5,1001,1020-1029").await, "");
+    expected.retain(|row| ![5, 1001].contains(row) && !(1020..1030).contains(row));
+    let recommended = list_recommended_rows().await;
+    assert!(recommended.is_subset(&expected) && recommended.range(1000..).count() == 89);
+    assert_eq!(admin.get_head().await.unwrap().unwrap().record.version, Version(2));
+
+    let ack = earlier_phone.flush_outbox().await.unwrap().unwrap();
+    assert_eq!(phones.count_updates(ack.get_round().get_output_version()).await, 1);
+    let mut rater = phones.open_phone(MemoryStorage::default());
+    rater.run_session(&[5, 1002].map(|row| Rating { row, value: 5.0 })).await.unwrap();
+    rater.wait_for_publication().await.unwrap();
+    let rows = rater.fetch_rows(&[5, 6, 1001, 1002, 1100]).await.unwrap().rows;
+    assert_eq!(list_statuses(&rows), [Removed, Active, SeededAndRemoved, Seeded, Unassigned]);
+    assert_eq!(rows[3].unwrap()[COUNT_LANE..=ACTIVITY_LANE], [1, 1]);
+
+    let [first, added, removed] = [0, 1, 2].map(|version| admin.download_model(Version(version)));
+    let (first, added, removed) = tokio::try_join!(first, added, removed).unwrap();
+    assert!((0..2000).filter(|&row| first[row] != added[row]).eq(1000..1100) && added == removed);
+    assert!(added.iter().all(|row| row[COUNT_LANE..LANE_COUNT] == [0; 3]));
+    let report = run_duet(path, &format_command(&cluster, Party::Helper, "audit deployment.json")).await;
+    for line in ["version 1, add 100 tracks from row 1000 on", "version 2, remove 12 tracks", "their rows: 112 "] {
+        assert!(report.contains(line), "expected {line:?} in {report}");
+    }
+}
+
+#[tokio::test]
+async fn bad_input_names_its_cause_and_changes_nothing() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let path = directory.path();
+    write_tracks(path, "one.npy", 1, 1);
+    write_tracks(path, "many.npy", 1001, 1);
+    let long_row = std::array::from_fn(|lane| if lane < DIMENSION { 1024 } else { 0 });
+    export_embeddings(&path.join("long.npy"), &Settings::default(), None, &[long_row]).unwrap();
+    for (party, arguments, expected) in [
+        (Party::Helper, "add one.npy", "only the leader"),
+        (Party::Leader, "add missing.npy", "missing.npy"),
+        (Party::Leader, "add one.npy --prior 1025", "1..=1024"),
+        (Party::Leader, "add many.npy", "has 1000 unassigned rows; both operators can run `duet catalog grow 2001`"),
+        (Party::Leader, "add long.npy", "row 0 has the norm 8, expected at most 4"),
+        (Party::Leader, "remove", "--rows"),
+        (Party::Leader, "remove --rows 7,x", "neither a row index"),
+        (Party::Leader, "remove --rows 2000", "row 2000 does not exist"),
+        (Party::Leader, "remove --rows 7,1000", "row 1000 has no track"),
+        (Party::Leader, "remove --rows 0-250", "removes 251 tracks after 0 earlier today, but a day allows 250"),
+    ] {
+        assert_failure(path, &format_command(&cluster, party, &format!("catalog {arguments}")), expected).await;
+    }
+    run_duet(path, &format_command(&cluster, Party::Helper, "pause")).await;
+    assert_failure(path, &format_command(&cluster, Party::Leader, "catalog add one.npy"), "while it pauses").await;
+    assert_eq!(cluster.get_admin(Party::Leader).unwrap().get_catalog_status().await.unwrap().update_count, 0);
+}
+
+#[tokio::test]
+async fn concurrent_and_interrupted_additions_get_distinct_rows_across_failovers() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let (path, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
+    let commands = [0, 1, 2].map(|index| {
+        write_tracks(path, &format!("{index}.npy"), 300, index);
+        format_command(&cluster, Party::Leader, &format!("catalog add {index}.npy"))
+    });
+    let mut interrupted = build_command(path, &commands[0]).stdout(std::process::Stdio::null()).spawn().unwrap();
+    let is_agreed = async || admin.get_catalog_status().await.unwrap().update_count == 1;
+    wait_until("the first addition is agreed", is_agreed).await;
+    interrupted.kill().await.unwrap();
+    let restart_coordinators = async {
+        for node in cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator) {
+            cluster.kill(node.id).unwrap();
+            cluster.start(node.id).unwrap();
+            tokio::task::yield_now().await;
+        }
+    };
+    // A command that starts during an election can fail, and its user then repeats it.
+    let repeat_command = async |command: &String| {
+        let mut rows = None;
+        let succeeds = async || {
+            let output = collect_output(path, command).await;
+            rows = output.status.success().then_some(output.stdout);
+            rows.is_some()
+        };
+        wait_until("the command succeeds", succeeds).await;
+        String::from_utf8(rows.unwrap()).unwrap()
+    };
+    let additions = futures::future::join_all(commands.iter().map(repeat_command));
+    let (mut outputs, ()) = tokio::join!(additions, restart_coordinators);
+    outputs[1..].sort();
+    assert_eq!(outputs.concat(), format_rows(1000..1900));
+    let status = admin.get_catalog_status().await.unwrap();
+    assert_eq!((status.update_count, status.unassigned_rows), (3, 1900..2000));
+}
+
+#[tokio::test]
+async fn a_growth_keeps_the_statuses_and_its_rows_are_unassigned() {
+    let (directory, cluster) = start_cluster_with(|options| options.parameters.learning.rule = Rule::Ranking).await;
+    let path = directory.path();
+    let run = async |party, arguments: &str| run_duet(path, &format_command(&cluster, party, arguments)).await;
+    let grow_catalog = async |row_count: u32| {
+        let arguments = format!("catalog grow {row_count}");
+        run(Party::Leader, &arguments).await;
+        run(Party::Helper, &arguments).await;
+        let admin = cluster.get_admin(Party::Leader).unwrap();
+        let has_grown = async || admin.get_catalog_status().await.unwrap().unassigned_rows.end == row_count;
+        wait_until("the growth is published", has_grown).await;
+    };
+    write_tracks(path, "new.npy", 100, 1);
+    assert_failure(path, &format_command(&cluster, Party::Leader, "catalog add new.npy"), "catalog grow 2100").await;
+    grow_catalog(2200).await;
+    assert_eq!(run(Party::Leader, "catalog add new.npy").await, format_rows(2000..2100));
+    run(Party::Leader, "catalog remove --rows 1999-2000").await;
+    grow_catalog(5000).await;
+
+    let mut phone = Phones::open(path).remove_send_limit().open_phone(MemoryStorage::default());
+    phone.raise_min_version(Version(4)).await.unwrap();
+    let rows = phone.fetch_rows(&[0, 1999, 2000, 2099, 2100, 4999]).await.unwrap().rows;
+    assert_eq!(list_statuses(&rows), [Active, Removed, SeededAndRemoved, Seeded, Unassigned, Unassigned]);
+}
