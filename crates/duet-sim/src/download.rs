@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use duet_model::Row;
 use duet_protocol::{
-    Digest, NoiseContext, OperatorUpdate, Parameters, Party, Round, UpdateOrigin, UpdatePart, UploadId, Version,
+    Digest, Geometry, NoiseContext, OperatorUpdate, Party, Round, UpdateOrigin, UpdatePart, UploadId, Version,
     VersionRecord, hash_bytes,
 };
 use duet_server::Admin;
@@ -71,13 +71,14 @@ pub(crate) async fn collect_evidence(
     scope: Scope,
     record_directory: Option<&Path>,
 ) -> Result<Evidence> {
-    let ratings = RatingGenerator::new(scenario, operators.deployment.get_parameters().learning.rule);
+    let ratings = RatingGenerator::list_generators(scenario, operators.deployment.get_parameters().learning.rule);
     let mut expected_crc32s = vec![None; history.fetches.len()];
     let compute_crc32s = |version, rows: &[Row]| {
         let checksums = RowChecksums::new(rows);
         let fetches = expected_crc32s.par_iter_mut().zip(&history.fetches);
         fetches.filter(|(_, fetch)| fetch.version == version).for_each(|(expected, fetch)| {
-            *expected = Some(checksums.combine_rows(&ratings.generate_rows(fetch.phone, fetch.hit_round)));
+            *expected =
+                Some(checksums.combine_rows(&ratings[fetch.growth_count].generate_rows(fetch.phone, fetch.hit_round)));
         });
     };
     let downloader = Downloader { operators, key: FingerprintKey::new(scenario.seed), scope, record_directory };
@@ -118,6 +119,7 @@ impl Downloader<'_> {
             let describe = || format!("cannot download version {version} from {party:?}");
             let signed = retry_request(|| admin.get_version(version)).await.with_context(describe)?;
             let record = signed.verify(deployment).with_context(describe)?.clone();
+            let geometry = record.get_geometry(deployment);
             let needs_rows = self.needs_rows(party, version);
             let mut rows = Vec::new();
             if needs_rows {
@@ -131,10 +133,13 @@ impl Downloader<'_> {
                 let ids = Vec::from_iter(list.iter().copied().chain(updates.iter().map(|(id, _)| *id)));
                 writer.iter().try_for_each(|writer| writer.write_list(round, &ids))?;
                 let operator_sum = updates.into_iter().map(|(_, fingerprint)| fingerprint).sum();
+                // The rows that a growth adds start at zero.
+                previous_rows.resize(rows.len(), [0; _]);
                 if let Some(noise) = self.operators.noise.as_ref().filter(|_| !list.is_empty()) {
                     let context = NoiseContext::from_record(deployment, &record)
                         .with_context(|| format!("version {version} has unknown noise_contributions"))?;
-                    let noise_rows = block_in_place(|| noise.sample_rows(deployment, context));
+                    let deployment = deployment.with_geometry(geometry)?;
+                    let noise_rows = block_in_place(|| noise.sample_rows(&deployment, context));
                     writer.iter().try_for_each(|writer| writer.write_noise(round, &noise_rows))?;
                     let lanes = previous_rows.as_flattened_mut().iter_mut().zip(noise_rows.as_flattened());
                     lanes.for_each(|(lane, noise)| *lane = lane.wrapping_add(*noise));
@@ -145,7 +150,7 @@ impl Downloader<'_> {
             let model_hash = block_in_place(|| {
                 inspect_model(version, &rows);
                 writer.iter().try_for_each(|writer| writer.write_model(version, &rows))?;
-                anyhow::Ok(if needs_rows { hash_model(deployment.get_parameters(), &rows) } else { record.model_hash })
+                anyhow::Ok(if needs_rows { hash_model(geometry, &rows) } else { record.model_hash })
             })?;
             downloads.insert(version, Download { record, model_hash, source });
             previous_rows = rows;
@@ -193,7 +198,7 @@ async fn get_head(admin: &Admin) -> Result<Version> {
     Ok(retry_request(|| admin.get_head()).await?.context("no version is published")?.record.version)
 }
 
-fn hash_model(parameters: &Parameters, rows: &[Row]) -> Digest {
-    let shards = rows.par_chunks(parameters.get_shard_rows(0).len());
+fn hash_model(geometry: Geometry, rows: &[Row]) -> Digest {
+    let shards = rows.par_chunks(geometry.get_shard_rows(0).len());
     VersionRecord::compute_model_hash(&shards.map(|shard| hash_bytes(bytemuck::cast_slice(shard))).collect::<Vec<_>>())
 }

@@ -49,6 +49,8 @@ pub(crate) struct Fetch {
     pub interval: Interval,
     /// The round whose new hits the phone also rated.
     pub hit_round: Option<Round>,
+    /// The number of growths whose rows the phone may have rated.
+    pub growth_count: usize,
     pub version: Version,
     pub crc32: u32,
 }

@@ -7,6 +7,7 @@
 #[macro_use]
 extern crate duet_console;
 
+mod changes;
 mod check;
 mod cordons;
 mod disk;
@@ -26,7 +27,6 @@ mod ratings;
 mod record;
 mod recorder;
 mod report;
-mod restores;
 pub mod scenario;
 mod served;
 mod simulation;

@@ -41,6 +41,30 @@ impl RatingGenerator {
         Self { seed: scenario.seed, settings, max_rating_count, rows_by_rank, ranks }
     }
 
+    /// Returns the generator of the scenario's first catalog, and then that after each of its growths.
+    pub fn list_generators(scenario: &Scenario, rule: Rule) -> Vec<Self> {
+        let mut generators = vec![Self::new(scenario, rule)];
+        for change in &scenario.catalog_changes {
+            generators.push(generators[generators.len() - 1].grow_catalog(change.catalog_rows));
+        }
+        generators
+    }
+
+    /// The earlier rows keep their order of popularity. Unless the layout is sorted, the new ones get random ranks.
+    fn grow_catalog(&self, row_count: u32) -> Self {
+        let (mut earlier_rows, mut rng) =
+            (self.rows_by_rank.iter().copied(), create_rng(self.seed, Stream::Layout, row_count.into()));
+        let mut rows_by_rank = Vec::from_iter(0..row_count);
+        if self.settings.layout != Layout::Sorted {
+            rows_by_rank.shuffle(&mut rng);
+        }
+        for row in rows_by_rank.iter_mut().filter(|row| (**row as usize) < self.rows_by_rank.len()) {
+            *row = earlier_rows.next().expect("each earlier row has a rank");
+        }
+        let ranks = Zipf::new(row_count.into(), self.settings.zipf_exponent).expect("the scenario is validated");
+        Self { settings: self.settings.clone(), rows_by_rank, ranks, ..*self }
+    }
+
     /// Returns the ratings of `phone` in the order of their rows. There are at most as many as one session uses.
     /// With a `hit_round`, they include that round's new hits.
     pub fn generate_ratings(&self, phone: PhoneId, hit_round: Option<Round>) -> Vec<Rating> {

@@ -33,6 +33,8 @@ pub(crate) struct Recorder {
     pub open_round: watch::Sender<Round>,
     /// The highest version that is known to be published.
     pub published_version: watch::Sender<Version>,
+    /// The number of growths that both operators have published, and a version that has them all.
+    pub growths: watch::Sender<(usize, Version)>,
     /// The faults and series that need more rounds. While there is one, the load adds a round whenever it is about to end.
     pub waiting_fault_count: AtomicUsize,
     /// Describes the first limit of the system that kept a phone from connecting.
@@ -53,6 +55,7 @@ impl Recorder {
             acked_count: watch::Sender::default(),
             open_round: watch::Sender::default(),
             published_version: watch::Sender::default(),
+            growths: watch::Sender::default(),
             waiting_fault_count: AtomicUsize::new(0),
             exhausted_limit: OnceLock::new(),
         }
@@ -88,11 +91,11 @@ impl Recorder {
     pub fn record_fetch(
         &self,
         phone: PhoneId,
-        hit_round: Option<Round>,
+        source: (Option<Round>, usize),
         started_at: Instant,
         input: &TrainingInput,
     ) -> Result<()> {
-        let fetch = self.summarize_fetch(phone, hit_round, started_at, input.version, &input.rows);
+        let fetch = self.summarize_fetch(phone, source, started_at, input.version, &input.rows);
         self.writer.iter().try_for_each(|writer| writer.lock().write_fetch(&fetch, &input.ratings))
     }
 
@@ -100,13 +103,13 @@ impl Recorder {
     pub fn summarize_fetch(
         &self,
         phone: PhoneId,
-        hit_round: Option<Round>,
+        (hit_round, growth_count): (Option<Round>, usize),
         started_at: Instant,
         version: Version,
         rows: &[Row],
     ) -> Fetch {
         let interval = self.convert_interval(started_at, Instant::now());
-        let fetch = Fetch { phone, interval, hit_round, version, crc32: compute_crc32(rows) };
+        let fetch = Fetch { phone, interval, hit_round, growth_count, version, crc32: compute_crc32(rows) };
         self.lock_history().fetches.push(fetch.clone());
         self.record_publication(version);
         fetch

@@ -14,6 +14,7 @@ use duet_protocol::{Parameters, Round, Version};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::changes::Administrators;
 use crate::check::Evidence;
 use crate::cordons::CordonWatcher;
 use crate::disk::Disks;
@@ -27,7 +28,6 @@ use crate::operators::{Operators, PROGRESS_TIMEOUT};
 use crate::record::HistoryWriter;
 use crate::recorder::{Recorder, wait_until};
 use crate::report::{Report, ServerUsage};
-use crate::restores::run_restores;
 use crate::scenario::Scenario;
 use crate::scenario::UpdateSource;
 
@@ -159,14 +159,9 @@ async fn run_scenario(
     let run_rounds = async {
         let is_load_complete = watch::Sender::new(false);
         let run_load = async { load.run(None).await.map(|_| is_load_complete.send_replace(true)) };
-        let restores = run_restores(
-            scenario.rounds_per_restore,
-            &cluster.get_deployment().get_parameters().learning,
-            &operators,
-            &recorder,
-            &is_load_complete,
-        );
-        let (_, restore_count) = tokio::try_join!(run_load, restores)?;
+        let administrators = Administrators::new(scenario, &operators, &recorder);
+        let (_, restore_count, ()) =
+            tokio::try_join!(run_load, administrators.run_restores(&is_load_complete), administrators.run_growths())?;
         injector.wait_until_fired().await;
         operators.finish_round(recorder.get_last_acked_round().context("no upload was acked")?, &recorder).await;
         injector.finish_run();

@@ -1,16 +1,18 @@
 //! Single queries about a phone's earlier uploads.
 
+use std::time::Instant;
+
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use duet_protocol::http::{EXPIRY_PATH, LAST_LISTING_PATH, OUTCOME_PATH};
 use duet_protocol::{
-    ACK_BYTES, Expiry, LastListing, ListingQuery, OutcomeQuery, Party, SIGNED_EXPIRY_BYTES, SignedListing, decode,
-    encode, select_token,
+    ACK_BYTES, Expiry, LastListing, ListingQuery, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES, SignedListing,
+    decode, encode, select_token,
 };
 use futures::{StreamExt, stream};
 
 use super::exchange::Traffic;
-use super::{Connection, VerifiedAck, Worker, create_post};
+use super::{AttemptGuard, Connection, VerifiedAck, Worker, create_post};
 use crate::Error;
 
 impl Connection {
@@ -24,6 +26,19 @@ impl Connection {
     ) -> Result<VerifiedAck, Error> {
         let body = self.post_query(worker, OUTCOME_PATH, token, query, ACK_BYTES).await?;
         self.verify_ack(&body, query.upload_id).map_err(|cause| worker.reject_response(cause))
+    }
+
+    /// Does the same as [`Self::query_outcome`], as an attempt of `request` that the interceptor observes.
+    pub(crate) async fn query_outcome_of(
+        &self,
+        worker: &Worker,
+        token: &str,
+        (request, query): (&Request, &OutcomeQuery),
+    ) -> Result<VerifiedAck, Error> {
+        let mut guard = AttemptGuard { connection: self, worker, request, started_at: Instant::now(), is_open: true };
+        let result = self.query_outcome(worker, token, query).await;
+        guard.report_attempt(result.as_ref().map(|ack| Some(ack.get_round())).map_err(Some), Traffic::default());
+        result
     }
 
     /// Asks once for the [`Expiry`] of an upload, and succeeds only if the helper has signed it.

@@ -105,14 +105,15 @@ impl Phone {
         // No worker can decode an upload for a smaller catalog, but an earlier attempt may have listed it.
         let is_outgrown = &AtomicBool::new(false);
         let send = |worker| async move {
-            if let Some(request) = request.as_ref().filter(|_| !is_outgrown.load(Ordering::Relaxed)) {
+            let Some(request) = request else { return connection.query_outcome(&worker, token, query).await };
+            if !is_outgrown.load(Ordering::Relaxed) {
                 match delivery.send_upload(&worker, token, request).await {
                     Err(error) if error.get_code() == Some(ErrorCode::CatalogGrown) => connection.expire_service(),
                     result => return result,
                 }
                 is_outgrown.store(true, Ordering::Relaxed);
             }
-            connection.query_outcome(&worker, token, query).await
+            connection.query_outcome_of(&worker, token, (request, query)).await
         };
         let error = match self.retry_attempt(self.tree_holder.clone(), send).await {
             Ok(ack) => return self.record_ack(&ack).await.map(|()| Some(ack)),

@@ -40,6 +40,16 @@ impl Phone {
             .upload_id)
     }
 
+    /// Does the same as [`Phone::prepare_shares`], for a key in the geometry of `input`.
+    pub async fn prepare_fetched_shares(
+        &mut self,
+        input: &TrainingInput,
+        shares: KeyShares,
+    ) -> Result<UploadId, Error> {
+        self.fetched_parameters = Some((input.version, input.changed_parameters));
+        self.prepare_shares(input.version, shares).await
+    }
+
     /// Lets [`Phone::prepare_rows`] and its siblings succeed under every rule. It is for tests and simulators, which need a
     /// phone that breaks the rule. The operators reject or reverse such updates.
     #[doc(hidden)]

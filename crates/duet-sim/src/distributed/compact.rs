@@ -84,7 +84,7 @@ impl CompactHistory {
             izip!(self.fetch_phones.expand(), self.fetch_intervals.expand(), self.fetch_versions, self.fetch_crc32s);
         let fetches = fetches.map(|(phone, interval, (version, hit_round), crc32)| {
             let (phone, crc32) = (get_phone(phone), u32::from_le_bytes(crc32));
-            Fetch { phone, interval, hit_round, version, crc32 }
+            Fetch { phone, interval, hit_round, growth_count: 0, version, crc32 }
         });
         let failed_fetches = izip!(self.failed_fetch_ends_ms.expand(), self.failed_fetch_results)
             .map(|(end_ms, result)| FailedFetch { end_us: end_ms * 1000, result });
@@ -182,7 +182,14 @@ mod tests {
             let start_us = 1_800_000_000_000_000 + upload_index as u64 * 3000;
             let interval = Interval { start_us, end_us: start_us + rng.random_range(0..9000) * 1000 };
             let (version, round) = (Version(rng.random_range(0..3)), Round(rng.random_range(0..3)));
-            history.fetches.push(Fetch { phone, interval, hit_round: Some(round), version, crc32: rng.random() });
+            history.fetches.push(Fetch {
+                phone,
+                interval,
+                hit_round: Some(round),
+                growth_count: 0,
+                version,
+                crc32: rng.random(),
+            });
             history.failed_fetches.push(FailedFetch { end_us: interval.end_us, result: AttemptResult::Refused(None) });
             let fingerprint = FingerprintKey::new(seed).hash_update(&[rng.random()]);
             history.uploads.push(Upload { phone, id: UploadId(rng.random()), fingerprint, kind: UploadKind::Valid });

@@ -57,7 +57,7 @@ pub struct LoadOptions {
 
 /// Runs one shard of the phones of `scenario`, writes its record, and returns the number of acked uploads.
 ///
-/// The record is also written if the load fails or times out. The scenario's cluster and faults are not used.
+/// The record is also written if the load fails or times out. The scenario's cluster, faults and growths are not used.
 /// With `operators`, the history directory also receives their heads.
 pub async fn run_load(
     scenario: &Scenario,
@@ -65,12 +65,7 @@ pub async fn run_load(
     operators: Option<&Operators>,
     options: &LoadOptions,
 ) -> Result<u64> {
-    let (deployment_id, row_count) = (target.deployment.get_id(), target.deployment.get_parameters().catalog_rows);
-    ensure!(
-        scenario.catalog_rows <= row_count,
-        "catalog_rows={}, but the deployment has {row_count}",
-        scenario.catalog_rows
-    );
+    let deployment_id = target.deployment.get_id();
     ensure!(
         scenario.phones.one_sided == 0.0 || target.one_sided_sender.is_some(),
         "phones.one_sided={} requires both operators' configurations",
@@ -84,9 +79,21 @@ pub async fn run_load(
     let writer = options.history_directory.as_deref().map(HistoryWriter::create).transpose()?;
     let recorder = Arc::new(Recorder::new(scenario, writer).with_unix_clock()?);
     let mut load = Load::new(scenario, options.shard, target, recorder.clone())?;
+    let connection = load.get_connection().clone();
+    if scenario.catalog_rows > connection.get_deployment().get_geometry().row_count
+        || options.pregenerated_session_count > 0
+    {
+        // Service discovery shows whether the catalog has grown.
+        connection.get_sealing_keys().await?;
+    }
+    let row_count = connection.get_current_deployment().get_geometry().row_count;
+    ensure!(
+        scenario.catalog_rows <= row_count,
+        "catalog_rows={}, but the deployment has {row_count}",
+        scenario.catalog_rows
+    );
     load.pregenerate_sessions(options.pregenerated_session_count)?;
     load.discover_workers().await?;
-    let connection = load.get_connection().clone();
     sleep(options.start_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
 
     let (started_at, start_cpu_seconds) = (Instant::now(), read_own_cpu_seconds());

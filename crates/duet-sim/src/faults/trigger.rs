@@ -37,7 +37,7 @@ impl Injector<'_> {
     /// Returns how far `party` has come with the oldest sealed round, once it has begun to reduce it.
     async fn get_build_phase(&self, party: Party) -> Option<Phase> {
         let status = self.operators.get_admin(party).get_ledger_status().await.ok()?;
-        let shard_count = self.operators.deployment.get_parameters().get_shard_count();
+        let shard_count = status.geometry.get_shard_count();
         match status.progress.built_shard_count {
             0 => None,
             count if count < shard_count => Some(Phase::Reduce),

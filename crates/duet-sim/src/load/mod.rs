@@ -63,7 +63,8 @@ pub(crate) struct Load {
     shard: Shard,
     target: LoadTarget,
     recorder: Arc<Recorder>,
-    ratings: RatingGenerator,
+    /// One for each size of the catalog.
+    ratings: Vec<RatingGenerator>,
     /// Holds the discovered workers and their health. Each session has its own sockets.
     connection: Connection,
     /// Carries the uploads that are cut off, which would otherwise make all phones avoid healthy workers.
@@ -102,7 +103,7 @@ impl Load {
             shard,
             extra_round: (shard != Shard::WHOLE).then(create_extra_round).transpose()?,
             recorder,
-            ratings: RatingGenerator::new(scenario, target.deployment.get_parameters().learning.rule),
+            ratings: RatingGenerator::list_generators(scenario, target.deployment.get_parameters().learning.rule),
             connection: Connection::new(target.deployment.clone(), options)?,
             unreliable_connection: Connection::new(target.deployment.clone(), options)?,
             target,

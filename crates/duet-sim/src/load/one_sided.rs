@@ -41,6 +41,7 @@ struct CachedStatus {
 struct Status {
     epoch: u64,
     open_round: Round,
+    geometry: duet_protocol::Geometry,
     has_changes: bool,
     /// Starts with this shard's workers. A worker is removed when a call to it fails.
     worker_addresses: Vec<String>,
@@ -75,7 +76,9 @@ impl OneSidedSender {
             let result = self.send_segment(party, &address, (Segment::new(epoch, [request]), round), token).await;
             let is_refused = |error: &anyhow::Error| error.is::<Failure>();
             // The helper refuses an upload for ever once it can enter no round, because it cannot check its range.
-            if result.as_ref().is_err_and(is_refused) && self.may_be_expired(party, request).await {
+            if result.as_ref().is_err_and(is_refused) && self.may_be_expired(party, request).await
+                || result.is_err() && self.is_outgrown(party, request).await
+            {
                 return Ok(started_at);
             }
             if result.is_err() {
@@ -141,6 +144,7 @@ impl OneSidedSender {
         Ok(Status {
             epoch: status.epoch,
             open_round: status.open_round,
+            geometry: status.geometry,
             has_changes: status.changes.agreed_count > 0,
             worker_addresses,
         })
@@ -153,6 +157,16 @@ impl OneSidedSender {
         };
         let age = status.open_round.0.saturating_sub(request.get_header().version.0);
         age >= if status.has_changes { 1 } else { self.operators.deployment.get_parameters().max_staleness.into() }
+    }
+
+    /// Returns whether the catalog has grown since `request` was sealed, so that no worker can decode it.
+    async fn is_outgrown(&self, party: Party, request: &Request) -> bool {
+        let Some(CachedStatus { result: Ok(status), .. }) = &*self.statuses[party as usize].lock().await else {
+            return false;
+        };
+        let deployment = self.operators.deployment.with_geometry(status.geometry);
+        let result = deployment.and_then(|deployment| Request::check_prefix(&deployment, request.as_bytes()));
+        matches!(result, Err(duet_protocol::Error::WrongGeometry { expected, actual }) if actual < expected)
     }
 
     async fn remove_worker(&self, party: Party, address: &str) {

@@ -28,12 +28,12 @@ impl Load {
             phone_count == 0 || updates.source != UpdateSource::Rule,
             "keys can be generated in advance only for an updates.source other than \"rule\""
         );
-        let key = FingerprintKey::new(seed);
+        let (key, deployment) = (FingerprintKey::new(seed), self.connection.get_current_deployment());
         let generate = |index| {
             let phone = PhoneId(self.shard.index + index * self.shard.count);
             let mut rng = Xoshiro256PlusPlus::from_rng(&mut create_rng(seed, Stream::Updates, phone.0.into()));
-            let rows = draw_rows(updates, self.ratings.generate_rows(phone, None), &mut rng);
-            let keys = SessionKeys::generate(&self.target.deployment, &rows)?;
+            let rows = draw_rows(updates, self.ratings[0].generate_rows(phone, None), &mut rng);
+            let keys = SessionKeys::generate(&deployment, &rows)?;
             Ok(PregeneratedSession { keys, fingerprint: key.hash_update(&rows) })
         };
         self.pregenerated_sessions = (0..phone_count).into_par_iter().map(generate).collect::<Result<_>>()?;

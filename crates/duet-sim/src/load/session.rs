@@ -68,15 +68,20 @@ impl Load {
         let fetch = Box::pin(async {
             let started_at = arrival.time.into_std();
             let Some(session) = pregenerated_session else {
-                let ratings = self.ratings.generate_ratings(idle.id, plan.hit_round);
+                let (growth_count, grown_version) = *self.recorder.growths.borrow();
+                if growth_count > 0 {
+                    // An app learns of new rows only once their version is published.
+                    phone.raise_min_version(grown_version).await?;
+                }
+                let ratings = self.ratings[growth_count].generate_ratings(idle.id, plan.hit_round);
                 let input = phone.fetch_training_input(&ratings, &mut rng).await?;
                 ensure!(input.dropped_row_count == 0, "its key omits {} rows", input.dropped_row_count);
-                self.recorder.record_fetch(idle.id, plan.hit_round, started_at, &input)?;
+                self.recorder.record_fetch(idle.id, (plan.hit_round, growth_count), started_at, &input)?;
                 return Ok(UploadInput::Rows(input));
             };
             let (fetched, keys) = phone.fetch_with_keys(session.keys).await?;
             let rows = fetched.rows.into_iter().collect::<Option<Vec<_>>>().context("its key omits a row")?;
-            self.recorder.summarize_fetch(idle.id, None, started_at, fetched.version, &rows);
+            self.recorder.summarize_fetch(idle.id, (None, 0), started_at, fetched.version, &rows);
             Ok(UploadInput::Keys(keys, session.fingerprint))
         });
         let input = match fetch.await {

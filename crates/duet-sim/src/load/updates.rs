@@ -34,16 +34,18 @@ impl Load {
         mut rng: ChaCha12Rng,
     ) -> Result<(UploadId, Vec<(u32, Row)>)> {
         let (version, updates) = (input.version, &self.scenario.updates);
-        let catalog = self.target.deployment.get_catalog();
+        let geometry = self.target.deployment.get_parameters().apply_changes(input.changed_parameters).get_geometry();
+        let create_catalog = || self.target.deployment.with_geometry(geometry).map(|grown| grown.get_catalog().clone());
         let rated_rows: Vec<u32> = input.ratings.iter().map(|rating| rating.row).collect();
         if plan.upload == Some(UploadKind::Malformed) {
-            let rows: Vec<(u32, Row)> = rated_rows.into_iter().zip(input.rows).collect();
+            let rows: Vec<(u32, Row)> = rated_rows.into_iter().zip(input.rows.iter().copied()).collect();
+            let catalog = &create_catalog()?;
             let (mut shares, _) = duet_dpf::generate_update(catalog, &rows, &mut rand::rng())?;
             duet_dpf::corrupt_update(catalog, &mut shares, rng.random::<u8>().into(), &mut rng);
-            return Ok((phone.prepare_shares(version, shares).await?, rows));
+            return Ok((phone.prepare_fetched_shares(&input, shares).await?, rows));
         }
         if plan.upload == Some(UploadKind::Forged) {
-            let row_indices = self.ratings.draw_unpopular_rows(FORGED_ROW_COUNT, &mut rng);
+            let row_indices = self.ratings[0].draw_unpopular_rows(FORGED_ROW_COUNT, &mut rng);
             let rows = row_indices.into_iter().map(|index| (index, draw_forged_row(&mut rng))).collect();
             return get_complete_rows(phone.prepare_rows(version, rows).await?);
         }
@@ -59,7 +61,7 @@ impl Load {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
         let rows = if plan.has_hostile_values {
             let uniform = Updates { source: UpdateSource::Uniform, ..Updates::default() };
-            draw_rows(&uniform, self.ratings.list_popular_rows(rated_rows.len()), &mut rng)
+            draw_rows(&uniform, self.ratings[0].list_popular_rows(rated_rows.len()), &mut rng)
         } else {
             draw_rows(updates, rated_rows, &mut rng)
         };
@@ -70,8 +72,9 @@ impl Load {
             });
         }
         let totals: Vec<_> = rows.iter().map(|&(index, lanes)| (index, falsify_checksum(lanes, &mut rng))).collect();
-        let (shares, dropped_rows) = duet_dpf::generate_update_from_totals(catalog, &totals, &mut rand::rng())?;
-        let upload_id = phone.prepare_shares(version, shares).await?;
+        let (shares, dropped_rows) =
+            duet_dpf::generate_update_from_totals(&create_catalog()?, &totals, &mut rand::rng())?;
+        let upload_id = phone.prepare_fetched_shares(&input, shares).await?;
         get_complete_rows(PreparedUpload { upload_id, rows, dropped_rows })
     }
 }

@@ -45,6 +45,9 @@ pub struct Scenario {
     pub extra_uploads: u32,
     /// After this many rounds, both administrators restore a third of the rows to their values before those rounds.
     pub rounds_per_restore: Option<NonZeroU32>,
+    /// Growths of the catalog, in their order.
+    #[serde(default)]
+    pub catalog_changes: Vec<CatalogChange>,
     /// What the phones rate.
     #[serde(default)]
     pub ratings: Ratings,
@@ -73,6 +76,16 @@ pub struct Scenario {
     /// Requirements beyond the promises.
     #[serde(default)]
     pub expect: Expectations,
+}
+
+/// A growth that both administrators approve.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CatalogChange {
+    /// The acked share of the uploads at which they do.
+    pub at_progress: f64,
+    /// The new number of rows.
+    pub catalog_rows: u32,
 }
 
 /// The shape of the local cluster.
@@ -164,6 +177,18 @@ impl Scenario {
                 || (self.updates.source == UpdateSource::Rule && self.phones.are_honest()),
             "differential_privacy requires updates.source=\"rule\", and no phones with malformed or hostile updates"
         );
+        let (mut progress, mut row_count) = (0.0, self.catalog_rows);
+        for (index, change) in self.catalog_changes.iter().enumerate() {
+            check_range(&format!("catalog_changes[{index}].at_progress"), change.at_progress, progress, 1.0)?;
+            let (min_rows, max_rows) = (f64::from(row_count) + 1.0, duet_dpf::MAX_CATALOG_ROWS.into());
+            check_range(
+                &format!("catalog_changes[{index}].catalog_rows"),
+                change.catalog_rows.into(),
+                min_rows,
+                max_rows,
+            )?;
+            (progress, row_count) = (change.at_progress, change.catalog_rows);
+        }
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
         }

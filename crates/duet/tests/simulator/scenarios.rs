@@ -22,6 +22,7 @@ macro_rules! test_scenarios {
 test_scenarios! {
     both_operators_killed,
     broken_links,
+    catalog_growth,
     corrupt_files,
     cross_operator_links,
     differential_privacy,

@@ -23,7 +23,7 @@ pub(crate) fn build_evidence() -> Evidence {
         let (version, interval) = (round.get_input_version(), create_interval(round.0 * ROUND_US));
         let mut list = Vec::new();
         for phone in (0..UPLOADS_PER_ROUND as u32).map(PhoneId) {
-            history.fetches.push(Fetch { phone, interval, hit_round: None, version, crc32: 7 });
+            history.fetches.push(Fetch { phone, interval, hit_round: None, growth_count: 0, version, crc32: 7 });
             list.push(add_upload(&mut history, UploadKind::Valid, interval, AttemptResult::Acked(round)));
         }
         lists.push(list);
