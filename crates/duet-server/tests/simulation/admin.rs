@@ -84,6 +84,8 @@ async fn advance_changes(
         _ if !is_due || !status.lacks_approval(sequence_number) => Ok(()),
         ChangeKind::SetParameters(parameters) => admin.approve_change(create_approval(*parameters)).await,
         ChangeKind::Restore(rows) => {
+            let parameters = topology.deployment.get_parameters().apply_changes(Some(status.parameters));
+            let admin = admin.with_geometry(parameters.get_geometry())?;
             admin.approve_restore(sequence_number, &admin.prepare_restore(|index| rows.get(&index).copied())?).await
         }
     }

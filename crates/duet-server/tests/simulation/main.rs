@@ -85,6 +85,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("reversal", 24),
     ("fetch of a marked row", 100),
     ("parameter change", 100),
+    ("growth", 100),
+    ("CatalogGrown answer", 100),
     ("subtraction pass", 24),
     ("Widened total", 24),
     ("Replicated total", 400),

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use duet_dpf::{corrupt_update, generate_fetch, generate_update_from_totals};
-use duet_protocol::http::{ErrorCode, FETCH_PATH, Outcome, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
+use duet_protocol::http::{
+    ErrorCode, FETCH_PATH, OUTCOME_PATH, Outcome, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH,
+};
 use duet_protocol::token::issue_token;
 use duet_protocol::{
-    Ack, DeviceId, Domain, FetchResponse, Party, Request, SealingKeys, Secret, SigningKey, Version, decode, hash_value,
-    join_tokens,
+    Ack, Deployment, DeviceId, Domain, FetchResponse, OutcomeQuery, Party, Request, SealingKeys, Secret, SigningKey,
+    Version, decode, encode, hash_value, join_tokens,
 };
 use duet_transport::{Role, RpcError};
 use futures::future::join_all;
@@ -62,6 +64,13 @@ struct Device {
     token: String,
 }
 
+/// The result of service discovery.
+struct Service {
+    keys: SealingKeys,
+    /// It has the geometry that the worker has proved.
+    deployment: Deployment,
+}
+
 impl Phone {
     pub async fn run_sessions(self) {
         let device = self.create_device();
@@ -71,26 +80,25 @@ impl Phone {
             if get_time() >= self.end_time {
                 return;
             }
-            let keys = self.get_sealing_keys().await;
-            version = self.fetch_rows(&device, &keys, version).await;
+            let service;
+            (service, version) = self.fetch_rows(&device, version).await;
             self.draw_offline_period().await;
             let interval_ms = self.upload_interval.as_millis() as u64;
             sleep(Duration::from_millis(interval_ms - get_time().as_millis() as u64 % interval_ms)).await;
-            self.send_upload(&device, &keys, version).await;
+            self.send_upload(&device, &service, version).await;
         }
     }
 
     /// Returns the version of the rows.
     pub async fn fetch_once(self, min_version: Version) -> Version {
-        let (device, keys) = (self.create_device(), self.get_sealing_keys().await);
-        self.fetch_rows(&device, &keys, min_version).await
+        self.fetch_rows(&self.create_device(), min_version).await.1
     }
 
     /// Sends one fetch to the worker at `address` after `delay`, and waits for its answer.
     pub async fn send_fetch(self, address: String, delay: Duration) -> Result<Bytes, Option<ErrorCode>> {
         let start = sleep(delay);
-        let (device, keys, rng) =
-            (self.create_device(), self.get_sealing_keys().await, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
+        let (device, Service { keys, .. }, rng) =
+            (self.create_device(), self.discover_service().await, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
         let deployment = &self.topology.deployment;
         let (shares, _) = generate_fetch(deployment.get_catalog(), &[0], rng).unwrap();
         let (request, _) = Request::seal_fetch(deployment, &keys, &device.key, Version(0), shares, rng).unwrap();
@@ -108,19 +116,33 @@ impl Phone {
         Device { id: DeviceId(hash_value(Domain::Device, &subject).truncate()), key, token }
     }
 
-    async fn get_sealing_keys(&self) -> SealingKeys {
+    async fn discover_service(&self) -> Service {
         let get_service = async |address| {
             let body = self.call(address, SERVICE_PATH, String::new(), None).await.ok()?;
-            Some(serde_json::from_slice::<ServiceInfo>(&body).unwrap().sealing_keys)
+            Some(serde_json::from_slice::<ServiceInfo>(&body).unwrap())
         };
-        let keys = self.repeat_attempt("service request", get_service).await;
-        keys.verify(&self.topology.deployment).unwrap();
-        keys
+        let ServiceInfo { sealing_keys: keys, grown_version, .. } =
+            self.repeat_attempt("service request", get_service).await;
+        let first = &self.topology.deployment;
+        keys.verify(first).unwrap();
+        let geometry = grown_version.map(|version| version.verify(first).unwrap().get_geometry(first));
+        Service { keys, deployment: first.with_geometry(geometry.unwrap_or(first.get_geometry())).unwrap() }
     }
 
-    /// Returns the version of the rows.
-    async fn fetch_rows(&self, device: &Device, keys: &SealingKeys, min_version: Version) -> Version {
-        let deployment = &self.topology.deployment;
+    /// Returns the version of the rows, and what an upload that is trained on them needs.
+    async fn fetch_rows(&self, device: &Device, min_version: Version) -> (Service, Version) {
+        loop {
+            let service = self.discover_service().await;
+            if let Some(version) = self.fetch_in_geometry(device, &service, min_version).await {
+                return (service, version);
+            }
+            sleep(draw_duration(100..900)).await;
+        }
+    }
+
+    /// Returns the version of the rows, or `None` if the catalog has outgrown `service`.
+    async fn fetch_in_geometry(&self, device: &Device, service: &Service, min_version: Version) -> Option<Version> {
+        let Service { keys, deployment } = service;
         let row_indices = draw_row_indices(deployment.get_parameters().catalog_rows);
         let (shares, decoder) = generate_fetch(deployment.get_catalog(), &row_indices, &mut rand::rng()).unwrap();
         let (request, secret) =
@@ -132,7 +154,8 @@ impl Phone {
             {
                 Ok(body) => body,
                 // The phone goes on to upload with the same keys, which an SDK would not.
-                Err(Some(ErrorCode::KeyExpired)) => return Some(min_version),
+                Err(Some(ErrorCode::KeyExpired)) => return Some(Some(min_version)),
+                Err(Some(ErrorCode::CatalogGrown)) => return Some(None),
                 Err(code) => {
                     assert_ne!(code.map(ErrorCode::get_outcome), Some(Outcome::Rejected), "a valid fetch got {code:?}");
                     return None;
@@ -141,19 +164,20 @@ impl Phone {
             let response: FetchResponse = decode(&body).unwrap();
             let (version, checkers) = (response.version.record.version, &mut *self.checkers.lock());
             assert!(version >= min_version, "P3: a phone that has seen version {min_version} got version {version}");
+            request.check_geometry(deployment, &response.version.record).expect("the version has the key's geometry");
             let Ok(rows) = response.open(deployment, &secret, &decoder, min_version) else {
                 assert!(checkers.cordons.has_memory_fault(), "a fetch failed its verification with no memory error");
                 count_occurrence("detected wrong answer");
                 return None;
             };
             checkers.models.observe_fetch(version, &row_indices, &rows);
-            Some(version)
+            Some(Some(version))
         };
         self.repeat_attempt("fetch", fetch).await
     }
 
-    async fn send_upload(&self, device: &Device, keys: &SealingKeys, base_version: Version) {
-        let (deployment, rng) = (&self.topology.deployment, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
+    async fn send_upload(&self, device: &Device, service: &Service, base_version: Version) {
+        let (Service { keys, deployment }, rng) = (service, &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
         let (kind, limits) = (choose(&self.update_kinds), deployment.get_parameters().get_range_limits());
         let rows = kind.draw_rows(deployment.get_parameters().catalog_rows, limits);
         let is_in_range = limits.is_none_or(|limits| {
@@ -196,7 +220,14 @@ impl Phone {
 
         let attempt = async |address| {
             let attempt = self.checkers.lock().answers.start_attempt(id);
-            let answer = match self.call(address, UPLOAD_PATH, device.token.clone(), Some(bytes.clone())).await {
+            let mut result =
+                self.call(String::clone(&address), UPLOAD_PATH, device.token.clone(), Some(bytes.clone())).await;
+            if result == Err(Some(ErrorCode::CatalogGrown)) {
+                self.checkers.lock().observe_answer(attempt, &Answer::Failed(ErrorCode::CatalogGrown));
+                let query = OutcomeQuery { device_key: device.key.get_public_key(), upload_id: id, base_version };
+                result = self.call(address, OUTCOME_PATH, device.token.clone(), Some(encode(&query).into())).await;
+            }
+            let answer = match result {
                 Ok(body) => Answer::Acked(Box::new(Ack::decode(&body).unwrap())),
                 Err(code) => Answer::Failed(code?),
             };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use duet_dpf::Row;
 use duet_ledger::{BlobId, Chain};
 use duet_protocol::{
-    Digest, MutableParameters, OperatorUpdate, Payload, Round, UpdatePart, Version, VersionRecord, hash_bytes,
+    Digest, Geometry, MutableParameters, OperatorUpdate, Payload, Round, UpdatePart, Version, VersionRecord, hash_bytes,
 };
 
 use crate::changes::ChangeKind;
@@ -23,6 +23,8 @@ pub struct ChangeChecker {
     pub parameters: MutableParameters,
     /// The reversal that the latest version names.
     pub due_reversal: Option<OperatorUpdate>,
+    /// That of the latest version.
+    geometry: Geometry,
     /// Every part of a reversal that a worker has written.
     reversal_parts: BTreeMap<Digest, Payload>,
 }
@@ -31,6 +33,7 @@ impl ChangeChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
         let parameters = topology.deployment.get_parameters().into();
         Self {
+            geometry: topology.deployment.get_geometry(),
             topology,
             agreed_count: 0,
             rounds: Vec::new(),
@@ -88,6 +91,9 @@ impl ChangeChecker {
             assert!(sizes.contains(&upload_count), "P0: round {round} has {upload_count} uploads, expected {sizes:?}");
         } else if self.is_change_waiting() {
             if let ChangeKind::SetParameters(parameters) = self.topology.changes[self.rounds.len()].kind {
+                if parameters.options.grown_catalog_rows != self.parameters.options.grown_catalog_rows {
+                    count_occurrence("growth");
+                }
                 self.parameters = parameters;
                 count_occurrence("parameter change");
             }
@@ -101,6 +107,7 @@ impl ChangeChecker {
     /// Returns what the round of `record` must add as its reversal, and records the version's own.
     pub fn take_reversal(&mut self, record: &VersionRecord, next: Option<OperatorUpdate>) -> Vec<(u32, Row)> {
         let rows = self.decode_due_reversal();
+        self.geometry = record.get_geometry(&self.topology.deployment);
         let expected = std::mem::replace(&mut self.due_reversal, next).as_ref().map(OperatorUpdate::compute_hash);
         assert_eq!(record.changes.reversal, expected, "P2: version {} lists the wrong reversal", record.version);
         rows
@@ -110,7 +117,7 @@ impl ChangeChecker {
     pub fn decode_due_reversal(&self) -> Vec<(u32, Row)> {
         let decode = |(index, hash)| {
             count_occurrence("reversal");
-            let shard_rows = self.topology.deployment.get_parameters().get_shard_rows(index);
+            let shard_rows = self.geometry.get_shard_rows(index);
             UpdatePart::decode(&self.reversal_parts[&hash], shard_rows).unwrap().rows
         };
         self.due_reversal.clone().into_iter().flat_map(|update| update.parts).flat_map(decode).collect()

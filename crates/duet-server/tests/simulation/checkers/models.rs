@@ -6,7 +6,7 @@ use std::sync::Arc;
 use duet_dpf::{Row, ServingRow, serve_row};
 use duet_model::NoiseSampler;
 use duet_model::{MARK_LANE, Mark};
-use duet_protocol::{Digest, NoiseContext, Party, Version, VersionRecord, hash_bytes};
+use duet_protocol::{Deployment, Digest, NoiseContext, Party, Version, VersionRecord, hash_bytes};
 
 use crate::topology::{PARTIES, Topology};
 use crate::trace::count_occurrence;
@@ -43,7 +43,9 @@ impl ModelChecker {
         restored_rows: Option<&BTreeMap<u32, Row>>,
         failed_rows: Vec<u32>,
     ) -> Vec<Digest> {
-        let (version, parameters) = (record.version, self.topology.deployment.get_parameters());
+        let deployment =
+            self.topology.deployment.with_geometry(record.get_geometry(&self.topology.deployment)).unwrap();
+        let (version, parameters) = (record.version, deployment.get_parameters());
         assert_eq!(version, self.get_next_version(), "P2: versions are out of order");
         let mut rows = self.models.last().cloned().unwrap_or_else(|| {
             let mut rows = bytemuck::zeroed_vec(parameters.catalog_rows as usize);
@@ -53,9 +55,14 @@ impl ModelChecker {
         for (index, change) in additions {
             add_row(&mut rows[*index as usize], change, 1);
         }
+        assert!(
+            rows.len() <= parameters.catalog_rows as usize,
+            "version {version} has fewer rows than its predecessor"
+        );
+        rows.resize(parameters.catalog_rows as usize, [0; _]);
         restored_rows.into_iter().flatten().for_each(|(index, row)| rows[*index as usize] = *row);
         if let Some(round) = version.get_source_round().filter(|_| record.list.upload_count > 0) {
-            self.add_noise(NoiseContext { round, list_hash: Some(record.list.hash) }, &mut rows);
+            self.add_noise(&deployment, NoiseContext { round, list_hash: Some(record.list.hash) }, &mut rows);
         }
         let hash_shard = |index| {
             let range = parameters.get_shard_rows(index);
@@ -103,8 +110,7 @@ impl ModelChecker {
         (0..).zip(model).map(|(index, row)| (!failed_rows.contains(&index)).then(|| serve_row(row))).collect()
     }
 
-    fn add_noise(&self, context: NoiseContext, rows: &mut [Row]) {
-        let deployment = &self.topology.deployment;
+    fn add_noise(&self, deployment: &Deployment, context: NoiseContext, rows: &mut [Row]) {
         let Some(settings) = &deployment.get_parameters().learning.noise else { return };
         for party in PARTIES {
             let secrets = self.topology.secrets[party as usize].derive_worker_secrets(deployment, party);

@@ -5,7 +5,7 @@ use duet_protocol::http::{ErrorCode, INDEX_PATH, Outcome, PAGES_PATH};
 use duet_protocol::{IndexRecord, Request, RequestKind, SignedIndex, Version, decode};
 use tokio::time::sleep;
 
-use super::{Device, Phone};
+use super::{Device, Phone, Service};
 use crate::system::get_time;
 use crate::topology::draw_duration;
 
@@ -47,18 +47,18 @@ impl Phone {
     }
 
     async fn fetch_pages(&self, device: &Device, record: &IndexRecord) {
-        let (deployment, keys) = (&self.topology.deployment, self.get_sealing_keys().await);
+        let Service { keys, deployment } = &self.discover_service().await;
         let (catalog, rng) =
             (deployment.get_key_catalog(RequestKind::PageFetch), &mut rand::make_rng::<rand::rngs::ChaCha8Rng>());
         let page_indices = Vec::from_iter((0..20).map(|_| rand::random_range(0..catalog.row_count())));
         let (shares, decoder) = generate_fetch(catalog, &page_indices, rng).unwrap();
         let (request, secret) =
-            Request::seal_page_fetch(deployment, &keys, &device.key, record.version, shares, rng).unwrap();
+            Request::seal_page_fetch(deployment, keys, &device.key, record.version, shares, rng).unwrap();
         let fetch = async |address| {
             let body =
                 match self.call(address, PAGES_PATH, device.token.clone(), Some(request.as_bytes().clone())).await {
                     Ok(body) => body,
-                    Err(Some(ErrorCode::NotFound | ErrorCode::KeyExpired)) => return Some(()),
+                    Err(Some(ErrorCode::NotFound | ErrorCode::KeyExpired | ErrorCode::CatalogGrown)) => return Some(()),
                     Err(code) => {
                         assert_ne!(
                             code.map(ErrorCode::get_outcome),
