@@ -85,7 +85,9 @@ async fn a_home_screen_equals_duet_recommend_hides_the_ratings_and_works_offline
     ratings.push(Rating { row: expected[9], value: 5.0 });
     assert_ne!(recommend(&ratings, &[]), without_rating);
     assert_eq!(home_screen.find_similar_tracks(expected[0], &[], 5).unwrap().len(), 5);
-    assert!(matches!(home_screen.recommend_tracks(&ratings, &[2000], 10), Err(Error::Key(_))));
+    // The catalog may have grown since the refresh.
+    assert_eq!(recommend(&ratings, &[2000]), recommend(&ratings, &[]));
+    assert!(matches!(home_screen.recommend_tracks(&ratings, &[u32::MAX], 10), Err(Error::Key(_))));
 
     fs::write(state_directory.join("cache"), "damaged").unwrap();
     assert_eq!(open_phone().get_home_screen().get_cache_info(), None);
