@@ -3,8 +3,8 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::Rule;
-use duet_protocol::Parameters;
+use duet_model::{Entry, Rule};
+use duet_protocol::{PLANE_COUNT, Parameters};
 
 use crate::{RangeId, WorkerStatus};
 
@@ -18,8 +18,12 @@ const BYTES_PER_ROW: u64 = 500;
 /// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
 /// replicated one), their layouts, and the totals that the other operator has yet to read.
 const BYTES_PER_WIDE_ROW: u64 = 2000;
-/// Under the ranking rule: two indexes of 60 bytes a row, and the pages from which the builder loads the newer one.
-const INDEX_BYTES_PER_ROW: u64 = 160;
+/// All planes of one index, for each row of the catalog.
+const INDEX_BYTES_PER_ROW: u64 = 60;
+/// The builder of an index has an entry for each row of the catalog, and later their pages in the same memory.
+const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
+/// The order of the entries, while the builder computes it.
+const ORDER_BYTES_PER_ROW: u64 = 16;
 
 /// The memory that each worker needs, and what that follows from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,10 +63,22 @@ impl fmt::Display for MemoryRequirement {
 pub fn compute_required_bytes(parameters: &Parameters, rule: Rule, range_count: u16) -> u64 {
     let geometry = parameters.get_geometry();
     let range_rows = RangeId::list_all(range_count).map(|range| range.get_rows(geometry).len() as u64).max();
+    let range_rows = range_rows.unwrap_or_default();
     let has_wide_rows = parameters.learning.noise.is_some() || rule == Rule::AppSupplied;
     let row_bytes = if has_wide_rows { BYTES_PER_WIDE_ROW } else { BYTES_PER_ROW };
-    let index_bytes = if rule == Rule::Ranking { INDEX_BYTES_PER_ROW * u64::from(geometry.row_count) } else { 0 };
-    BASE_BYTES + row_bytes * range_rows.unwrap_or_default() + index_bytes
+    let index_bytes =
+        if rule == Rule::Ranking { compute_index_bytes(geometry.row_count.into(), range_rows, range_count) } else { 0 };
+    BASE_BYTES + row_bytes * range_rows + index_bytes
+}
+
+/// Any worker may have to build an index. Beside the entries and the planes that it serves, it then holds in turn the rest
+/// of its copied rows, the order, and its new planes.
+fn compute_index_bytes(row_count: u64, range_rows: u64, range_count: u16) -> u64 {
+    let plane_count = RangeId { index: 0, count: range_count }.get_planes().len() as u64;
+    let plane_bytes = INDEX_BYTES_PER_ROW * row_count * plane_count / PLANE_COUNT as u64;
+    ENTRY_BYTES * row_count
+        + plane_bytes
+        + plane_bytes.max(ENTRY_BYTES * range_rows).max(ORDER_BYTES_PER_ROW * row_count)
 }
 
 /// Returns the number of ranges at which each is one section.

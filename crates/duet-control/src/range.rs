@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::Geometry;
+use duet_protocol::{Geometry, PLANE_COUNT};
 use serde::Serialize;
 
 /// One of the `count` runs of consecutive sections that partition a catalog. Its rows depend on the catalog's geometry, so
@@ -45,6 +45,12 @@ impl RangeId {
             geometry.get_section_rows(section_index.min(section_count) as u32).start
         };
         get_boundary(self.index.into())..get_boundary(u32::from(self.index) + 1)
+    }
+
+    /// Returns the planes of the index that the range's serving workers hold. With more ranges than planes, some hold none.
+    pub fn get_planes(self) -> Range<usize> {
+        let get_boundary = |index: usize| (index * PLANE_COUNT).div_ceil(self.count.max(1).into()).min(PLANE_COUNT);
+        get_boundary(self.index.into())..get_boundary(usize::from(self.index) + 1)
     }
 
     /// Returns the indices of the range's shards.

@@ -13,8 +13,8 @@ use crate::{
 
 /// A page is split into this many serving rows, each in a table of its own. One key fetches the same pages from all of them.
 pub const PLANE_COUNT: usize = size_of::<Page>() / SERVING_ROW_BYTES;
-/// The pages that one hash covers, and that workers copy at once: 2.3 MB.
-pub const CHUNK_PAGE_COUNT: usize = 4096;
+/// The rows of one plane that one hash covers, and that workers copy at once: 1.3 MB.
+pub const CHUNK_PAGE_COUNT: usize = 16_384;
 
 /// A [`Page`] as its row in each plane.
 pub type PageRows = [ServingRow; PLANE_COUNT];
@@ -61,9 +61,18 @@ impl SignedIndex {
 }
 
 impl IndexRecord {
-    /// Returns the BLAKE3 hash of each [`CHUNK_PAGE_COUNT`] of `pages`.
+    /// Returns the BLAKE3 hash of each chunk of `pages`, plane by plane.
     pub fn compute_chunk_hashes(pages: &[Page]) -> Vec<Digest> {
-        pages.chunks(CHUNK_PAGE_COUNT).map(|chunk| hash_bytes(bytemuck::cast_slice(chunk))).collect()
+        (0..).map_while(|chunk_index| Self::extract_chunk(pages, chunk_index)).map(|bytes| hash_bytes(&bytes)).collect()
+    }
+
+    /// Returns the bytes that the hash at `chunk_index` covers, which are one plane's rows of [`CHUNK_PAGE_COUNT`] pages.
+    pub fn extract_chunk(pages: &[Page], chunk_index: usize) -> Option<Vec<u8>> {
+        let chunk_count = pages.len().div_ceil(CHUNK_PAGE_COUNT);
+        let plane = chunk_index.checked_div(chunk_count).filter(|plane| *plane < PLANE_COUNT)?;
+        let pages = pages.chunks(CHUNK_PAGE_COUNT).nth(chunk_index % chunk_count)?;
+        let rows = pages.iter().map(|page| bytemuck::bytes_of(page).as_chunks::<SERVING_ROW_BYTES>().0[plane]);
+        Some(Vec::from_iter(rows).into_flattened())
     }
 
     /// Hashes the result of [`Self::compute_chunk_hashes`].

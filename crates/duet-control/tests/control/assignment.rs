@@ -82,7 +82,7 @@ fn assert_ranges_are_covered(harness: &Harness) {
 
 #[test]
 fn thirty_million_rows_fit_workers_of_6_gib_under_every_rule() {
-    for (rule, expected) in [(Rule::BuiltIn, 3), (Rule::Ranking, 15), (Rule::AppSupplied, 14)] {
+    for (rule, expected) in [(Rule::BuiltIn, 3), (Rule::Ranking, 5), (Rule::AppSupplied, 14)] {
         let mut harness = create_harness(rule, 1);
         add_workers(&mut harness, 0..56, 6 * GIB);
         assert_eq!(count_ranges(&harness), expected, "rule={rule}");

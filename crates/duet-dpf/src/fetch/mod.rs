@@ -109,6 +109,11 @@ impl FetchKey {
         Ok(Self { party, nonce: *nonce, root: *root, words })
     }
 
+    /// Returns the secret share from which the key was decoded.
+    pub fn get_secret_share(&self) -> &[u8] {
+        &self.root
+    }
+
     /// Returns the key's root, nonce and correction words. For fault injection.
     pub fn get_word_bytes(&mut self) -> Vec<&mut [u8]> {
         let (selection_words, tree) = self.words.split_at_mut(SELECTION_WORDS.count_bytes());

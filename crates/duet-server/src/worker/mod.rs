@@ -21,6 +21,7 @@ mod batching;
 mod compute;
 pub(crate) mod embedded;
 mod endpoints;
+mod evaluators;
 mod events;
 mod fetch;
 mod health;
@@ -53,7 +54,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{DiskReserve, WorkerId, WorkerInfo};
-use duet_dpf::{Backend, Evaluator};
+use duet_dpf::Backend;
 use duet_protocol::{Deployment, Geometry, Party};
 use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
 use tokio::task::JoinSet;
@@ -61,6 +62,7 @@ use tokio::task::JoinSet;
 use self::admission::AdmissionControl;
 use self::compute::Compute;
 use self::endpoints::EndpointMonitor;
+use self::evaluators::Evaluators;
 pub use self::events::EventQueue;
 use self::health::SelfTest;
 use self::keyring::Keyring;
@@ -84,9 +86,6 @@ use crate::monitor::WorkerMetrics;
 use crate::stall::StallMonitor;
 use crate::{Monitor, NodeOptions, PrimaryClient, Resources, WorkerOptions};
 
-/// A serving table, an accumulator, and the next of either.
-const CATALOG_BUFFER_COUNT: usize = 3;
-
 /// Runs a worker until it is stopped, a listener fails, or its range requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address, stop_signal } = node;
@@ -107,6 +106,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         is_url_configured: options.is_url_configured,
         shares_damaged_copies: options.shares_damaged_copies,
         memory_bytes: Some(options.resources.get_usable_bytes()),
+        prefaults_memory: true,
         ..Identity::new(party, info, deployment)
     };
     monitor.register_traffic(tls.get_traffic());
@@ -117,9 +117,6 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let store = shared.open_store(disk, options.max_disk_bytes)?;
-    let memory_pool = shared.evaluator.get_memory_pool().clone();
-    // A lack of memory is reported when the table or the accumulator is allocated.
-    tokio::task::spawn_blocking(move || memory_pool.prefault_mappings(CATALOG_BUFFER_COUNT));
     let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
     if options.allows_memory_faults {
         rpc_router = rpc_router.merge(route(&shared.faults, |faults, SetMemoryFault { fault }| {
@@ -129,6 +126,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
     loops.spawn(fail_on_memory_shortage(shared.view.clone(), options.resources));
+    // Its evaluators would keep the memory of the first geometry after a growth.
+    drop(shared);
     let (https_router, wait_until_idle) = shutdown::refuse_after_stop(https_router, stop_signal);
     loops.spawn(wait_until_idle);
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
@@ -171,6 +170,8 @@ pub(crate) struct Identity {
     shares_damaged_copies: bool,
     /// See [`duet_control::WorkerLoad::memory_bytes`].
     memory_bytes: Option<u64>,
+    /// Whether the memory of tables and accumulators is faulted in before its first use.
+    prefaults_memory: bool,
     deployment: Deployment,
 }
 
@@ -178,7 +179,7 @@ pub(crate) struct Identity {
 #[derive(Clone)]
 pub(crate) struct Shared {
     identity: Arc<Identity>,
-    evaluator: Arc<Evaluator>,
+    evaluators: Arc<Evaluators>,
     compute: Arc<Compute>,
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
@@ -218,6 +219,7 @@ impl Identity {
             is_url_configured: true,
             shares_damaged_copies: false,
             memory_bytes: None,
+            prefaults_memory: false,
             deployment,
         }
     }
@@ -242,7 +244,7 @@ impl Shared {
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         let endpoints = &identity.deployment.get_profile(identity.party).endpoints;
         Self {
-            evaluator: Arc::new(Evaluator::new(identity.deployment.get_catalog().clone(), backend)),
+            evaluators: Arc::new(Evaluators::new(identity.clone(), backend, view.clone())),
             keyring: Arc::new(Keyring::new(
                 identity.clone(),
                 compute.clone(),
@@ -273,11 +275,10 @@ impl Shared {
     /// Returns the same components, except for those that depend on the geometry.
     fn with_geometry(&self, geometry: Geometry) -> Result<Self> {
         let deployment = self.identity.deployment.with_geometry(geometry)?;
-        let evaluator = Arc::new(Evaluator::new(deployment.get_catalog().clone(), self.evaluator.backend()));
         let identity = Arc::new(Identity { deployment, ..(*self.identity).clone() });
         Ok(Self {
             keyring: Arc::new(self.keyring.with_identity(identity.clone())),
-            evaluator,
+            evaluators: Arc::new(Evaluators::new(identity.clone(), self.evaluators.backend, self.view.clone())),
             identity,
             ..self.clone()
         })

@@ -18,6 +18,10 @@ use crate::status::is_available;
 
 /// The centroids are trained on this many tracks each.
 const SAMPLES_PER_CLUSTER: usize = 20;
+/// The slot of an entry that is in no page.
+const NO_SLOT: u32 = u32::MAX;
+/// Replaces the slot of an entry once another has been moved to its index.
+const FILLED: u32 = u32::MAX - 1;
 
 /// Both parts of an index.
 pub struct Index {
@@ -30,11 +34,24 @@ pub struct Index {
 impl Index {
     /// Builds the index of all served `rows` of a version, whose Gram matrix is `gram`.
     pub fn build(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = Row>) -> Self {
-        Self::from_entries(gram, &encode_rows(settings, gram, (0..).zip(rows)))
+        Self::from_entries(gram, Self::encode_rows(settings, gram, (0..).zip(rows)))
     }
 
-    /// `entries` has one entry for each row, in order.
-    pub(super) fn from_entries(gram: &Gram, entries: &[Entry]) -> Self {
+    /// Returns the entry of each of `rows`, which are served rows with their indices.
+    pub fn encode_rows(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = (u32, Row)>) -> Vec<Entry> {
+        encode_rows(settings, gram, rows)
+    }
+
+    /// Returns `row_count` zero entries, with the capacity in which [`Self::from_entries`] can arrange their pages.
+    pub fn allocate_entries(row_count: u32) -> Vec<Entry> {
+        let slot_count = IndexShape::new(row_count).page_count as usize * PAGE_ENTRY_COUNT;
+        let mut entries = bytemuck::zeroed_vec(slot_count.max(row_count as usize));
+        entries.truncate(row_count as usize);
+        entries
+    }
+
+    /// `entries` has one entry for each row, in order. The pages take its memory, and the build needs 16 more bytes a row.
+    pub fn from_entries(gram: &Gram, mut entries: Vec<Entry>) -> Self {
         let shape = IndexShape::new(entries.len() as u32);
         let mut order =
             Vec::from_iter(entries.iter().filter_map(|entry| Some((Reverse(entry.length_level), entry.get_row()?))));
@@ -47,26 +64,46 @@ impl Index {
 
         let cluster_count = count_clusters(rows.len() as u32) as usize;
         let centroids =
-            train_centroids(&sample_directions(entries, &rows, SAMPLES_PER_CLUSTER * cluster_count), cluster_count);
+            train_centroids(&sample_directions(&entries, &rows, SAMPLES_PER_CLUSTER * cluster_count), cluster_count);
         let (search, mut members) = (ClusterSearch::new(&centroids), vec![Vec::new(); centroids.len()]);
         for row in rows {
             members[search.find_cluster(&entries[row as usize].direction) as usize].push(row);
         }
 
-        let (mut clusters, mut pages) = (Vec::new(), Vec::with_capacity(shape.page_count as usize));
-        for (centroid, rows) in centroids.into_iter().zip(members).filter(|(_, rows)| !rows.is_empty()) {
-            let first_page = pages.len();
+        let (mut clusters, mut slots, mut first_slot) = (Vec::new(), vec![NO_SLOT; entries.len()], 0);
+        for (centroid, mut rows) in centroids.into_iter().zip(members).filter(|(_, rows)| !rows.is_empty()) {
             // No fetch could reach the later pages of a larger cluster.
-            pages.extend(rows.chunks(PAGE_ENTRY_COUNT).take(FETCHED_PAGE_COUNT).map(|rows| -> Page {
+            rows.truncate(FETCHED_PAGE_COUNT * PAGE_ENTRY_COUNT);
+            let pages = Vec::from_iter(rows.chunks(PAGE_ENTRY_COUNT).map(|rows| -> Page {
                 std::array::from_fn(|index| rows.get(index).map_or(Entry::zeroed(), |&row| entries[row as usize]))
             }));
-            clusters.push(Cluster::new(centroid, &pages[first_page..]));
+            rows.iter().zip(first_slot..).for_each(|(&row, slot)| slots[row as usize] = slot);
+            first_slot += (pages.len() * PAGE_ENTRY_COUNT) as u32;
+            clusters.push(Cluster::new(centroid, &pages));
         }
-        pages.resize(shape.page_count as usize, Page::zeroed());
         let landmarks =
             Landmarks::new(entries.iter().map(Entry::get_popularity), |row| entries[row as usize].direction.decode());
-        Self { public: PublicIndex::new(gram, entries, &public_rows, &landmarks, clusters), pages }
+        let public = PublicIndex::new(gram, &entries, &public_rows, &landmarks, clusters);
+        move_to_slots(&mut entries, slots, shape.page_count as usize * PAGE_ENTRY_COUNT);
+        Self { public, pages: bytemuck::cast_slice_box(entries.into_boxed_slice()).into_vec() }
     }
+}
+
+/// Moves each of `entries` to its index in `slots`, in place, and leaves `slot_count` entries. The others become zero.
+fn move_to_slots(entries: &mut Vec<Entry>, mut slots: Vec<u32>, slot_count: usize) {
+    entries.resize(slot_count.max(slots.len()), Entry::zeroed());
+    for index in 0..slots.len() {
+        let mut slot = std::mem::replace(&mut slots[index], NO_SLOT);
+        if slot == FILLED {
+            continue;
+        }
+        let mut entry = std::mem::replace(&mut entries[index], Entry::zeroed());
+        while slot != NO_SLOT {
+            entry = std::mem::replace(&mut entries[slot as usize], entry);
+            slot = slots.get_mut(slot as usize).map_or(NO_SLOT, |next| std::mem::replace(next, FILLED));
+        }
+    }
+    entries.truncate(slot_count);
 }
 
 pub(super) fn encode_rows(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = (u32, Row)>) -> Vec<Entry> {

@@ -17,13 +17,13 @@ use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::evaluators::Evaluators;
 use super::first_pass::FirstPass;
 use super::plans::Plans;
 use super::segment_keys::{KeyLoader, LoadedKeys};
 use super::sum::Sum;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
+use crate::worker::evaluators::Evaluators;
 use crate::worker::events::EventQueue;
 use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};

@@ -2,7 +2,6 @@
 //!
 //! | Component | Job |
 //! |---|---|
-//! | `evaluators` | Keeps the evaluator of each range of rows that is in use |
 //! | `widths` | Obtains the predicted width of each row in each round |
 //! | `first_pass` | Evaluates every upload, with each row at its predicted width |
 //! | `further_passes` | Evaluates the uploads again for the rows whose totals fail their checksum |
@@ -17,7 +16,6 @@
 //! | `build` | Takes a shard through the exchange and its computation, and stores it |
 
 mod build;
-mod evaluators;
 mod exchange;
 mod fingerprint;
 mod first_pass;
@@ -43,7 +41,6 @@ use duet_protocol::{Round, Version};
 use duet_transport::Router;
 
 use self::build::Builder;
-pub(crate) use self::evaluators::Evaluators;
 use self::exchange::Exchange;
 pub(crate) use self::first_pass::{Challenges, FirstPass};
 use self::further_passes::FurtherPasses;
@@ -63,7 +60,6 @@ use crate::worker::{Shared, route};
 /// Passes the primary's commands to the components that evaluate uploads, sum them and build the next version.
 pub(crate) struct Aggregator {
     view: Arc<View>,
-    pub(crate) evaluators: Arc<Evaluators>,
     pub(crate) widths: Arc<WidthLoader>,
     pub(crate) first_pass: Arc<FirstPass>,
     further_passes: Arc<FurtherPasses>,
@@ -82,11 +78,10 @@ impl Aggregator {
         tables: Arc<ServingTables>,
     ) -> Self {
         let loader = Arc::new(KeyLoader::new(shared, storage.clone()));
-        let evaluators = Arc::new(Evaluators::new(shared));
-        let first_pass = Arc::new(FirstPass::new(shared, evaluators.clone(), loader.clone()));
+        let first_pass = Arc::new(FirstPass::new(shared, shared.evaluators.clone(), loader.clone()));
         let plans = Arc::new(Plans::new(shared.identity.deployment.get_geometry()));
         let further_passes =
-            Arc::new(FurtherPasses::new(shared, evaluators.clone(), loader, first_pass.clone(), plans.clone()));
+            Arc::new(FurtherPasses::new(shared, shared.evaluators.clone(), loader, first_pass.clone(), plans.clone()));
         let reducer =
             Arc::new(Reducer::new(shared, network.clone(), plans.clone(), first_pass.clone(), further_passes.clone()));
         let totals = Arc::new(Totals::new(shared, network, reducer.clone(), plans.clone()));
@@ -94,18 +89,7 @@ impl Aggregator {
         let exchange = Exchange::new(shared, plans.clone(), totals.clone(), steps.clone());
         let builder = Builder::new(shared, storage, plans.clone(), exchange);
         let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
-        Self {
-            view: shared.view.clone(),
-            evaluators,
-            widths,
-            first_pass,
-            further_passes,
-            plans,
-            reducer,
-            totals,
-            builder,
-            steps,
-        }
+        Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder, steps }
     }
 
     pub(crate) fn create_router(&self) -> Router {

@@ -32,15 +32,16 @@ impl Fetcher {
         let encodings = Vec::from_iter(fetches.iter().map(|(bytes, _)| bytes.clone()));
         let fetches = fetches.into_iter().map(|(bytes, token)| (bytes.0, token)).collect();
         let requests = self.keyring.decode_requests(RequestKind::Fetch, fetches).await;
-        let (mut keys, mut secrets) = (Vec::new(), Vec::new());
+        let (mut keys, mut shares, mut secrets) = (Vec::new(), Vec::new(), Vec::new());
         for opened in self.keyring.open_requests(requests, Self::open_fetch).await {
-            secrets.push(opened.map(|(key, secret)| {
-                keys.push(key);
+            secrets.push(opened.map(|(fetch, secret)| {
+                keys.push(fetch.key);
+                shares.push(fetch.shares);
                 secret.expect("the helper's share holds a mask secret")
             }));
         }
         let version = table.locations.version.clone();
-        let mut answers = self.scan_table(table, Arc::new(keys)).await?.into_iter();
+        let mut answers = self.scan_ranges(table, Arc::new(keys), &shares).await?.into_iter();
         let mut mask_answer = move |secret: MaskSecret| {
             secret.mask_answer(
                 &version.record,

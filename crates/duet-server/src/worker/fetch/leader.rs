@@ -5,31 +5,24 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::WorkerRole;
 use duet_dpf::{FETCH_BATCH_SIZE, FetchKey};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{FetchResponse, Payload, Request, RequestKind, Version, encode};
 use duet_transport::Side;
 use tokio::time::timeout;
 
-use super::Fetcher;
 use super::tables::VERSION_TIMEOUT;
+use super::{Fetcher, OpenedFetch};
 use crate::Failure;
-use crate::api::{ForwardFetch, Lease, LeaseLocation, RelayFetches};
+use crate::api::{FetchShares, ForwardFetch, Lease, LeaseLocation, RelayFetches};
 use crate::worker::admission::BatchPermit;
 use crate::worker::batching::{Job, fail_batch, respond_to_failures};
 use crate::worker::keyring::Token;
 
 /// The batches that may wait for the helper to load a version.
 pub(super) const NEW_VERSION_SLOTS: usize = 3;
-/// A scan reads the whole table, at about 40 ns a row however few keys it serves. Waiting this long for each row and
-/// thread keeps that fixed cost near 2% of the worker's cores, until [`MAX_LINGER`] limits it.
-const LINGER_PER_ROW: Duration = Duration::from_nanos(2000);
-/// Leaves more than half of a second for both operators' scans.
-const MAX_LINGER: Duration = Duration::from_millis(400);
-/// A saturated serving worker's fetches would wait in any case, and fuller batches let it answer more.
-const SATURATED_MAX_LINGER: Duration = Duration::from_secs(1);
-const SATURATED_UTILIZATION_PERCENT: u8 = 80;
+/// With several ranges a batch only shares its calls, because each range's worker gathers the keys of its scans.
+const MAX_RANGED_LINGER: Duration = Duration::from_millis(100);
 
 impl Fetcher {
     /// Fails if any fetch would be refused.
@@ -54,7 +47,7 @@ impl Fetcher {
         // A load balancer does not know the roles, and a worker that has just begun to serve has no table yet.
         let servers = match self.view.get_role().serves_fetches() && self.tables.get_loaded_version().is_some() {
             true => Vec::new(),
-            false => self.network.list_range_neighbors(self.view.get_range(), WorkerRole::serves_fetches),
+            false => self.network.list_neighbors(Side::Own, |member| member.role.serves_fetches()),
         };
         if servers.is_empty() {
             return self.queue_fetch(request, token).await;
@@ -90,25 +83,26 @@ impl Fetcher {
         self.queue.process_request(request, token).await
     }
 
-    pub(crate) async fn run_fetches(self: Arc<Self>) -> Result<()> {
+    pub(super) async fn run_batches(self: &Arc<Self>) -> Result<()> {
         let mut batches = self.batches.lock().await;
-        let rows_per_thread = self.tables.evaluator.catalog().row_count() / self.compute.thread_count as u32;
         let window = &self.admission.fetch_window;
-        // A scan needs larger batches than a pass does.
-        window.set_target(2 * rows_per_thread, Duration::ZERO);
         loop {
+            // A scan needs larger batches than a pass does.
+            window.set_target(2 * self.count_rows_per_thread(), self.get_lingers().1);
             window.wait_for_demand(&self.admission.upload_window).await;
-            let (jobs, permit) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_linger(rows_per_thread)).await?;
+            let (jobs, permit) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_lingers().0).await?;
             window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             self.metrics.record_window("fetch", window.get_status().limit);
             tokio::spawn(self.clone().process_fetches(jobs, permit));
         }
     }
 
-    fn get_linger(&self, rows_per_thread: u32) -> Duration {
-        let is_saturated =
-            self.view.get_role() == WorkerRole::Serving && (self.utilization_meter)() >= SATURATED_UTILIZATION_PERCENT;
-        (LINGER_PER_ROW * rows_per_thread).min(if is_saturated { SATURATED_MAX_LINGER } else { MAX_LINGER })
+    /// Returns how long a batch waits for further fetches here, and how long it then waits at each range.
+    fn get_lingers(&self) -> (Duration, Duration) {
+        match (self.view.get_range().count, self.get_scan_linger()) {
+            (1, linger) => (linger, Duration::ZERO),
+            (_, linger) => (linger.min(MAX_RANGED_LINGER), linger),
+        }
     }
 
     async fn process_fetches(self: Arc<Self>, jobs: Vec<Job>, permit: BatchPermit) {
@@ -129,7 +123,7 @@ impl Fetcher {
     }
 
     /// Answers `fetches` outside the window, so that their wait for the helper delays no other fetch.
-    async fn answer_new_version_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>) {
+    async fn answer_new_version_fetches(self: &Arc<Self>, fetches: Vec<(Job, OpenedFetch)>) {
         if fetches.is_empty() {
             return;
         }
@@ -142,7 +136,7 @@ impl Fetcher {
         jobs.into_iter().zip(responses).for_each(|(job, response)| job.respond(response));
     }
 
-    async fn answer_fetches(self: &Arc<Self>, fetches: Vec<(Job, FetchKey)>, permit: BatchPermit) {
+    async fn answer_fetches(self: &Arc<Self>, fetches: Vec<(Job, OpenedFetch)>, permit: BatchPermit) {
         if fetches.is_empty() {
             return;
         }
@@ -159,11 +153,12 @@ impl Fetcher {
     async fn compute_responses(
         self: &Arc<Self>,
         jobs: &[Job],
-        keys: Vec<FetchKey>,
+        fetches: Vec<OpenedFetch>,
     ) -> Result<Vec<Result<Vec<u8>, Failure>>, Failure> {
-        let keys = Arc::new(keys);
+        let (keys, shares): (Vec<_>, Vec<_>) = fetches.into_iter().map(|fetch| (fetch.key, fetch.shares)).unzip();
+        let keys = (Arc::new(keys), shares);
         match self.answer_with_helper(jobs, &keys, false).await {
-            // The helper has moved on to a newer version.
+            // The helper, or another range, has moved on to a newer version.
             Err(failure) if failure.code == ErrorCode::UnknownVersion => {
                 self.answer_with_helper(jobs, &keys, true).await
             }
@@ -174,7 +169,7 @@ impl Fetcher {
     async fn answer_with_helper(
         self: &Arc<Self>,
         jobs: &[Job],
-        keys: &Arc<Vec<FetchKey>>,
+        (keys, shares): &(Arc<Vec<FetchKey>>, Vec<FetchShares>),
         needs_latest: bool,
     ) -> Result<Vec<Result<Vec<u8>, Failure>>, Failure> {
         let status = self.view.get_status()?;
@@ -197,7 +192,7 @@ impl Fetcher {
         let ((holder, helper_answers), answers) = tokio::try_join!(
             self.metrics
                 .time_stage("fetch_relay", self.network.call_least_busy(Side::Peer, helpers, request, jobs.len())),
-            self.metrics.time_stage("fetch_scan", self.scan_table(table, keys.clone()))
+            self.metrics.time_stage("fetch_scan", self.scan_ranges(table, keys.clone(), shares))
         )?;
         self.helper_version.fetch_max(version.record.version.0, Ordering::Relaxed);
         let combine = |((answer, helper_answer), job): ((_, Result<_, Failure>), &Job)| {

@@ -1,17 +1,18 @@
-//! Loads each published version, and passes its shards on.
+//! Loads this worker's range of each published version, and passes its shards on.
 //!
-//! Serving workers form groups of about the square root of their number. One member of each group reads a given shard
+//! The serving workers of a range form groups of about the square root of their number. One member of each group reads a given shard
 //! from its holders and passes it to the others, so no worker serves or calls more than about two groups' worth of
 //! workers. A version without serving shards is derived from the exact shards, which each worker reads from their holders.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::RowWidths;
-use duet_control::{ModelLocations, WorkerId};
-use duet_dpf::{MemoryPool, ServingTable};
+use duet_control::{Member, ModelLocations, RangeId, WorkerId};
+use duet_dpf::{FetchEvaluator, ServingTable};
 use duet_io::Backoff;
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Version};
@@ -25,6 +26,7 @@ use super::table::Table;
 use crate::api::ReadServingShard;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
+use crate::worker::evaluators::Evaluators;
 use crate::worker::events::EventQueue;
 use crate::worker::network::Network;
 use crate::worker::storage::{Storage, check_hash};
@@ -49,7 +51,7 @@ pub(crate) struct TableLoader {
     pub(super) events: Arc<EventQueue>,
     pub(super) metrics: Arc<WorkerMetrics>,
     pub(super) tables: Arc<ServingTables>,
-    memory_pool: Arc<MemoryPool>,
+    evaluators: Arc<Evaluators>,
     /// Each table holds one until its last scan has ended.
     leases: Arc<Semaphore>,
     faults: Arc<MemoryFaults>,
@@ -73,7 +75,7 @@ impl TableLoader {
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
             tables,
-            memory_pool: shared.evaluator.get_memory_pool().clone(),
+            evaluators: shared.evaluators.clone(),
             leases: Arc::new(Semaphore::new(MAX_TABLES)),
             faults: shared.faults.clone(),
             view: shared.view.clone(),
@@ -87,7 +89,8 @@ impl TableLoader {
         route(self, Self::handle_read_serving_shard)
     }
 
-    /// Keeps the tables current while this worker's role serves fetches, and frees their memory while it does not.
+    /// Keeps the tables current while this worker's role serves fetches, and frees their memory while it does not,
+    /// or when its range changes.
     pub(crate) async fn run_loader(self: Arc<Self>) -> Result<()> {
         let wait_for_role =
             |serves: bool| wait_for_value(&self.view.role, move |role| (role.serves_fetches() == serves).then_some(()));
@@ -97,10 +100,16 @@ impl TableLoader {
                 break;
             }
         };
+        // Until a directory lists this worker, its range is the whole catalog, which may not fit its memory.
+        wait_for_value(&self.view.directory, |directory| directory.get_member(self.identity.id).map(drop)).await;
         loop {
             wait_for_role(true).await;
+            let range = self.view.get_range();
+            let has_rows = !range.get_rows(self.identity.deployment.get_geometry()).is_empty();
             tokio::select! {
-                result = self.load_versions() => return result,
+                biased;
+                () = wait_for_value(&self.view.range, |current| (*current != range).then_some(())) => {}
+                result = self.load_versions(range), if has_rows => return result,
                 () = wait_for_release() => {}
             }
             self.loading.send_replace(None);
@@ -109,7 +118,13 @@ impl TableLoader {
     }
 
     /// Loads each newest published version, while the one before it is served.
-    async fn load_versions(self: &Arc<Self>) -> Result<()> {
+    async fn load_versions(self: &Arc<Self>, range: RangeId) -> Result<()> {
+        let create_evaluator = move |loader: &Self| {
+            let deployment = &loader.identity.deployment;
+            let rows = deployment.get_catalog().select_range(range.get_rows(deployment.get_geometry()))?;
+            anyhow::Ok(Arc::new(FetchEvaluator::new(rows, loader.evaluators.backend)))
+        };
+        let evaluator = self.compute.run_with(self, Priority::Publication, create_evaluator).await?;
         loop {
             let locations = tokio::select! {
                 biased;
@@ -118,7 +133,7 @@ impl TableLoader {
             };
             self.loading.send_replace(None);
             self.tables.release_old_tables();
-            let table = self.allocate_table(locations).await?;
+            let table = self.allocate_table(locations, (range, evaluator.clone())).await?;
             self.loading.send_replace(Some(table.clone()));
             let (version, start_time) = (table.get_version(), Instant::now());
             tokio::select! {
@@ -147,14 +162,18 @@ impl TableLoader {
         std::future::pending().await
     }
 
-    async fn allocate_table(self: &Arc<Self>, locations: Arc<ModelLocations>) -> Result<Arc<Table>> {
+    async fn allocate_table(
+        self: &Arc<Self>,
+        locations: Arc<ModelLocations>,
+        (range, evaluator): (RangeId, Arc<FetchEvaluator>),
+    ) -> Result<Arc<Table>> {
         let lease = self.leases.clone().acquire_owned().await?;
         let allocate = move |loader: &Self| {
-            let (catalog, parameters) =
-                (loader.identity.deployment.get_catalog(), loader.identity.deployment.get_parameters());
-            let memory = ServingTable::allocate(catalog, &loader.memory_pool)
-                .with_context(|| format!("cannot allocate a serving table of {} rows", catalog.row_count()))?;
-            Ok(Arc::new(Table::new(parameters, locations, memory, lease)))
+            let (rows, parameters) = (evaluator.get_range(), loader.identity.deployment.get_parameters());
+            let memory =
+                ServingTable::allocate(rows.clone(), loader.evaluators.get_evaluator(range)?.get_memory_pool())
+                    .with_context(|| format!("cannot allocate a serving table of {} rows", rows.row_count()))?;
+            Ok(Arc::new(Table::new(parameters, locations, (range, evaluator), memory, lease)))
         };
         self.compute.run_with(self, Priority::Publication, allocate).await
     }
@@ -189,9 +208,9 @@ impl TableLoader {
             }
         };
         // Each worker starts at another shard, so that they do not all call the same relay at once.
-        let shard_count = table.shards.len() as u32;
-        let first_index = (self.identity.id.0 % u64::from(shard_count)) as u32;
-        let loads: Vec<_> = (first_index..shard_count).chain(0..first_index).map(load_with_retry).collect();
+        let Range { start, end } = table.shard_indices;
+        let first_index = start + (self.identity.id.0 % u64::from(end - start)) as u32;
+        let loads: Vec<_> = (first_index..end).chain(start..first_index).map(load_with_retry).collect();
         stream::iter(loads).buffer_unordered(LOAD_CONCURRENCY).count().await;
         self.hash_table(table).await;
     }
@@ -203,7 +222,8 @@ impl TableLoader {
     /// Returns the active members of this worker's group.
     fn list_group_members(&self) -> Vec<WorkerId> {
         let directory = self.view.get_directory(Side::Own);
-        let members = Vec::from_iter(directory.members.iter().filter(|member| member.role.serves_fetches()));
+        let members = directory.members.iter().filter(|member| member.range == self.view.get_range());
+        let members = Vec::from_iter(members.filter(|member| member.role.serves_fetches()));
         if members.len() <= MAX_UNGROUPED_WORKERS {
             return Vec::new();
         }
@@ -235,13 +255,15 @@ impl TableLoader {
             let request = ReadServingShard { version: table.get_version(), shard_index: index };
             check_hash(id, self.network.call_worker(side, worker, request, RELAY_TIMEOUT).await?)
         };
+        let geometry = self.identity.deployment.get_geometry();
+        let has_shard =
+            |member: &Member| member.role.serves_fetches() && member.range.get_shards(geometry).contains(&index);
         if matches!(id, BlobId::ServingShard { .. }) && !self.storage.store.contains(&id) {
             if let Some(relay) = relay {
                 return read_from_memory(Side::Own, relay).await;
             }
             if holders.is_none()
-                && let Some(peer) =
-                    self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches()).first()
+                && let Some(peer) = self.network.list_neighbors(Side::Peer, has_shard).first()
                 && let Ok(bytes) = read_from_memory(Side::Peer, peer.get_id()).await
             {
                 return Ok(bytes);

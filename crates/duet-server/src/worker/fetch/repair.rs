@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::TableLoader;
 use super::loader::create_backoff;
+use super::table::Table;
 use crate::worker::compute::Priority;
 
 /// Verifying a row takes about 70 ns, so this pause keeps it under 1% of a core. A table of 2,000,000 rows takes 20 s.
@@ -34,6 +35,8 @@ impl TableLoader {
     async fn verify_tables(&self, is_urgent: bool) -> bool {
         let versions: Vec<Version> = self.tables.loaded.borrow().iter().map(|table| table.get_version()).collect();
         let parameters = self.identity.deployment.get_parameters();
+        let get_scope = |table: &Arc<Table>| (table.evaluator.clone(), table.shard_indices.clone());
+        let Some((evaluator, shard_indices)) = self.tables.loaded.borrow().last().map(get_scope) else { return false };
         // The primary counts incidents, and one can damage several tables.
         let mut is_reported = false;
         let mut report_once = || {
@@ -41,11 +44,11 @@ impl TableLoader {
                 self.events.report_fault(self.identity.id, Fault::WrongResult);
             }
         };
-        if self.compute.run_with(&self.tables, Priority::Fetch, |tables| tables.evaluator.repair_order()).await {
+        if self.compute.run(Priority::Fetch, move || evaluator.repair_order()).await {
             tracing::error!("the scan order of the serving tables was damaged in memory, and has been computed again");
             report_once();
         }
-        for index in 0..parameters.get_shard_count() {
+        for index in shard_indices {
             for &version in &versions {
                 if self.is_part_damaged(version, index).await {
                     report_once();
@@ -66,7 +69,7 @@ impl TableLoader {
 
     /// Tests the rows of shard `index`, and the hashes at the positions with the same numbers.
     async fn is_part_damaged(&self, version: Version, index: u32) -> bool {
-        let Ok(table) = self.tables.get_table(version) else { return false };
+        let Some(table) = self.find_table(version, index) else { return false };
         let positions = self.identity.deployment.get_parameters().get_shard_rows(index);
         !(table.verify_rows(&self.compute, index).await && table.verify_hashes(&self.compute, positions).await)
     }
@@ -75,11 +78,12 @@ impl TableLoader {
     async fn repair_table(&self, version: Version) {
         tracing::error!(%version, "a serving table is damaged in memory, and is repaired");
         self.metrics.damaged_serving_shards.inc();
-        let Ok(memory) = self.tables.get_table(version).map(|table| table.memory.clone()) else { return };
+        let get_scope = |table: Arc<Table>| (table.memory.clone(), table.shard_indices.clone());
+        let Ok((memory, shard_indices)) = self.tables.get_table(version).map(get_scope) else { return };
         let mut memory = memory.write_owned().await;
         self.compute.run(Priority::Check, move || memory.restore_positions()).await;
-        for index in 0..self.identity.deployment.get_parameters().get_shard_count() {
-            let Ok(table) = self.tables.get_table(version) else { return };
+        for index in shard_indices {
+            let Some(table) = self.find_table(version, index) else { return };
             if !table.verify_rows(&self.compute, index).await {
                 drop(table);
                 self.reload_shard(version, index).await;
@@ -90,10 +94,15 @@ impl TableLoader {
         }
     }
 
+    /// Returns the table of `version` if it has the shard `index`. This worker's range can change during a pass.
+    fn find_table(&self, version: Version, index: u32) -> Option<Arc<Table>> {
+        self.tables.get_table(version).ok().filter(|table| table.shard_indices.contains(&index))
+    }
+
     /// Returns once the shard has been loaded again, or is no longer in memory.
     async fn reload_shard(&self, version: Version, index: u32) {
         let mut backoff = create_backoff();
-        while let Ok(table) = self.tables.get_table(version) {
+        while let Some(table) = self.find_table(version, index) {
             let Err(error) = self.copy_shard(&table, index, None).await else { return };
             tracing::warn!(%version, index, error = format!("{error:#}"), "cannot load a damaged shard again");
             drop(table);

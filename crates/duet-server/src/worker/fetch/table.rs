@@ -1,13 +1,13 @@
-//! One version in a worker's memory.
+//! One range of one version in a worker's memory.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use duet_control::ModelLocations;
 use duet_control::aggregation::{RowWidths, WidthHistory};
-use duet_dpf::{FETCH_RANGE_ROWS, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable, Width};
+use duet_control::{ModelLocations, RangeId};
+use duet_dpf::{FETCH_RANGE_ROWS, FetchEvaluator, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable, Width};
 use duet_ledger::BlobId;
 use duet_model::{CheckPeriod, GuardState, TrackStatus};
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
@@ -19,8 +19,13 @@ use crate::worker::compute::{Compute, Priority};
 /// The serving table of one version, complete or not.
 pub(super) struct Table {
     pub(super) locations: Arc<ModelLocations>,
-    /// Locked for writing only while a shard is stored or a range is hashed.
+    pub(super) range: RangeId,
+    /// Scans this table, and the others of its range.
+    pub(super) evaluator: Arc<FetchEvaluator>,
+    /// Locked for writing only while a shard is stored or some rows are hashed.
     pub(super) memory: Arc<RwLock<ServingTable>>,
+    pub(super) shard_indices: Range<u32>,
+    /// One for each of `shard_indices`.
     pub(super) shards: Vec<Shard>,
     record_hash: Digest,
     min_width: Width,
@@ -49,6 +54,7 @@ impl Table {
     pub(super) fn new(
         parameters: &Parameters,
         locations: Arc<ModelLocations>,
+        (range, evaluator): (RangeId, Arc<FetchEvaluator>),
         memory: ServingTable,
         lease: OwnedSemaphorePermit,
     ) -> Self {
@@ -63,10 +69,21 @@ impl Table {
             checked_rows: Mutex::default(),
             widths: OnceCell::new(),
         };
-        let shards = (0..).zip(sources).map(create_shard).collect();
+        let shard_indices = range.get_shards(parameters.get_geometry());
+        let shards = (0..).zip(sources).filter(|(index, _)| shard_indices.contains(index)).map(create_shard).collect();
         let memory = Arc::new(RwLock::new(memory));
         let min_width = WidthHistory::get_min_width(parameters.learning.noise.as_ref());
-        Self { record_hash: record.compute_hash(), min_width, locations, memory, shards, _lease: lease }
+        Self {
+            record_hash: record.compute_hash(),
+            min_width,
+            locations,
+            range,
+            evaluator,
+            memory,
+            shard_indices,
+            shards,
+            _lease: lease,
+        }
     }
 
     pub(super) fn get_version(&self) -> Version {
@@ -74,7 +91,8 @@ impl Table {
     }
 
     pub(super) fn get_shard(&self, index: u32) -> Result<&Shard> {
-        self.shards.get(index as usize).with_context(|| format!("there is no shard {index}"))
+        let shard = index.checked_sub(self.shard_indices.start).and_then(|offset| self.shards.get(offset as usize));
+        shard.with_context(|| format!("the range {} has no shard {index}", self.range))
     }
 
     /// Stores the rows of a shard, given the verified `bytes` of its source. Returns their widths.
@@ -113,14 +131,14 @@ impl Table {
         checked_rows
     }
 
-    /// Hashes the rows once all shards are stored. Each job has one range for each thread, so no sum waits long behind it.
+    /// Hashes the rows once all shards are stored. Each job has one part for each thread, so no sum waits long behind it.
     pub(super) async fn hash_rows(self: &Arc<Self>, compute: &Compute, flipped_bit: Option<u64>) {
-        let row_count = self.memory.read().await.row_count();
+        let rows = self.evaluator.get_range().rows();
         let job_rows = FETCH_RANGE_ROWS * compute.thread_count as u32;
-        for start in (0..row_count).step_by(job_rows as usize) {
+        for start in rows.clone().step_by(job_rows as usize) {
             let mut memory = self.memory.clone().write_owned().await;
             let hash =
-                move |table: &Self| memory.hash_rows(&table.record_hash.0, start..row_count.min(start + job_rows));
+                move |table: &Self| memory.hash_rows(&table.record_hash.0, start..rows.end.min(start + job_rows));
             compute.run_with(self, Priority::Publication, hash).await;
         }
         if let Some(bit_index) = flipped_bit {
@@ -137,8 +155,7 @@ impl Table {
     pub(super) async fn verify_rows(self: &Arc<Self>, compute: &Compute, index: u32) -> bool {
         let memory = self.memory.clone().read_owned().await;
         let verify = move |table: &Self| {
-            let shard = &table.shards[index as usize];
-            hash_bytes(&shard.read_bytes(&memory)) == *shard.hash.lock()
+            table.get_shard(index).is_ok_and(|shard| hash_bytes(&shard.read_bytes(&memory)) == *shard.hash.lock())
         };
         compute.run_with(self, Priority::Publication, verify).await
     }
@@ -154,14 +171,15 @@ impl Table {
     /// Simulates a memory error: in a stored part of the first tile, or in a row of the first shard before it was hashed.
     fn flip_bit(&self, memory: &mut ServingTable, bit_index: u64) {
         let mut rows = encode_rows(memory.read_rows(self.shards[0].rows.clone()));
-        let mut parts = Vec::from(memory.get_tile_bytes(0));
+        let first_row = memory.rows().start;
+        let mut parts = Vec::from(memory.get_tile_bytes(first_row));
         parts.insert(0, &mut rows);
         let (part, bit_index) = (bit_index as usize % parts.len(), bit_index as usize / parts.len());
         let bytes = parts.swap_remove(part);
         bytes[bit_index / 8 % bytes.len()] ^= 1 << (bit_index % 8);
         if part == 0 {
-            memory.write_rows(0, bytemuck::cast_slice(&rows));
-            memory.hash_rows(&self.record_hash.0, 0..memory.row_count());
+            memory.write_rows(first_row, bytemuck::cast_slice(&rows));
+            memory.hash_rows(&self.record_hash.0, memory.rows());
         }
     }
 }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::ModelLocations;
 use duet_control::aggregation::{RowWidths, VersionWidths};
-use duet_dpf::{FetchEvaluator, ServingRow};
+use duet_control::{ModelLocations, RangeId};
+use duet_dpf::ServingRow;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{SignedVersion, Version};
 use tokio::sync::{Notify, watch};
@@ -23,10 +23,16 @@ pub(super) const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Copying this many rows takes about 2 ms.
 const COPY_ROW_COUNT: u32 = 32_768;
 
+/// The rows of one range of a published version.
+pub(crate) struct RowCopy {
+    pub(crate) locations: Arc<ModelLocations>,
+    pub(crate) range: RangeId,
+    /// Each with its first row.
+    pub(crate) parts: Vec<(u32, Vec<ServingRow>)>,
+}
+
 /// The serving tables of this worker, which the [`TableLoader`](super::TableLoader) fills.
 pub(crate) struct ServingTables {
-    /// Scans any of the tables.
-    pub(super) evaluator: FetchEvaluator,
     /// The latest published version.
     pub(super) announced: watch::Sender<Option<Arc<ModelLocations>>>,
     /// A later version that has another geometry than these tables.
@@ -44,7 +50,6 @@ pub(crate) struct ServingTables {
 impl ServingTables {
     pub(crate) fn new(shared: &Shared) -> Self {
         Self {
-            evaluator: FetchEvaluator::new(shared.evaluator.catalog().clone(), shared.evaluator.backend()),
             announced: watch::Sender::default(),
             other_geometry: watch::Sender::default(),
             deployment: shared.identity.deployment.clone(),
@@ -133,22 +138,17 @@ impl ServingTables {
         table.ok_or_else(|| create_version_failure(version))
     }
 
-    /// Copies the rows of `version`, in parts, once it is loaded. The short jobs of the highest priority release its table
+    /// Copies this worker's rows of `version`, in parts, once it is loaded. The short jobs of the highest priority release its table
     /// soon, which a later version may need.
-    pub(crate) async fn copy_version(
-        &self,
-        compute: &Compute,
-        version: Version,
-    ) -> Result<(Arc<ModelLocations>, Vec<Vec<ServingRow>>), Failure> {
+    pub(crate) async fn copy_version(&self, compute: &Compute, version: Version) -> Result<RowCopy, Failure> {
         self.wait_for_version(version).await?;
         let (table, mut parts) = (self.get_table(version)?, Vec::new());
-        let row_count = table.memory.read().await.row_count();
-        for start in (0..row_count).step_by(COPY_ROW_COUNT as usize) {
-            let (memory, rows) =
-                (table.memory.clone().read_owned().await, start..row_count.min(start + COPY_ROW_COUNT));
-            parts.push(compute.run(Priority::Check, move || memory.read_rows(rows).collect()).await);
+        let Range { start, end } = table.evaluator.get_range().rows();
+        for start in (start..end).step_by(COPY_ROW_COUNT as usize) {
+            let (memory, rows) = (table.memory.clone().read_owned().await, start..end.min(start + COPY_ROW_COUNT));
+            parts.push((start, compute.run(Priority::Check, move || memory.read_rows(rows).collect()).await));
         }
-        Ok((table.locations.clone(), parts))
+        Ok(RowCopy { locations: table.locations.clone(), range: table.range, parts })
     }
 
     /// Starts to answer from `table`, which is complete and newer than the others.
@@ -156,7 +156,7 @@ impl ServingTables {
         let shards = Vec::from_iter(table.shards.iter().filter_map(|shard| shard.widths.get()));
         let rounds = [0, 1].map(|offset| RowWidths::concatenate(shards.iter().map(|widths| &widths[offset])));
         let checked_rows = Arc::new(table.list_checked_rows());
-        let rows = self.evaluator.get_range().rows();
+        let rows = table.evaluator.get_range().rows();
         self.widths.send_replace(Some(VersionWidths { version: table.get_version(), rows, rounds, checked_rows }));
         self.loaded.send_modify(|loaded| loaded.push(table));
     }

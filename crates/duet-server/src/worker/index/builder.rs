@@ -8,19 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{ModelLocations, TIMING, WorkerId};
-use duet_dpf::ServingRow;
-use duet_model::{GramSums, Index, Page, Settings};
+use duet_model::{Entry, Gram, Index};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{
-    CHUNK_PAGE_COUNT, Digest, IndexRecord, Party, Payload, Signature, Signed, SignedIndex, Version, hash_bytes,
-};
+use duet_protocol::{IndexRecord, Party, Payload, Signature, Signed, SignedIndex, Version, hash_bytes};
 use duet_transport::{Router, Side};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::entries::{CopiedVersion, EntrySource};
+use super::replication::IndexReplicator;
 use super::schedule::{IndexState, classify_index};
-use super::store::IndexStore;
+use super::store::{Build, IndexStore};
 use crate::Failure;
 use crate::api::{SignIndex, StartIndexBuild};
 use crate::worker::compute::{Compute, Priority};
@@ -49,6 +48,8 @@ pub(super) struct IndexBuilder {
     network: Arc<Network>,
     tables: Arc<ServingTables>,
     store: Arc<IndexStore>,
+    source: Arc<EntrySource>,
+    replicator: Arc<IndexReplicator>,
     attempts: Mutex<Attempts>,
     helper_build: watch::Sender<HelperBuild>,
 }
@@ -71,19 +72,14 @@ enum HelperBuild {
     Finished(Arc<Build>),
 }
 
-/// A published version, and its rows in parts.
-type VersionCopy = (Arc<ModelLocations>, Vec<Vec<ServingRow>>);
-
-/// An index that is not co-signed yet.
-struct Build {
-    record: IndexRecord,
-    public_part: Payload,
-    chunk_hashes: Vec<Digest>,
-    pages: Vec<Page>,
-}
-
 impl IndexBuilder {
-    pub(super) fn new(shared: &Shared, tables: Arc<ServingTables>, store: Arc<IndexStore>) -> Self {
+    pub(super) fn new(
+        shared: &Shared,
+        tables: Arc<ServingTables>,
+        store: Arc<IndexStore>,
+        source: Arc<EntrySource>,
+        replicator: Arc<IndexReplicator>,
+    ) -> Self {
         Self {
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
@@ -92,6 +88,8 @@ impl IndexBuilder {
             network: shared.network.clone(),
             tables,
             store,
+            source,
+            replicator,
             attempts: Mutex::default(),
             helper_build: watch::Sender::default(),
         }
@@ -105,11 +103,16 @@ impl IndexBuilder {
     }
 
     /// Leader: builds, co-signs and loads the index of the newest loaded version, if that is due and this worker is the first.
-    pub(super) async fn build_if_due(&self) {
+    /// An index of which some plane `is_lost` counts as none.
+    pub(super) async fn build_if_due(&self, is_lost: bool) {
         let Some(loaded) = self.tables.get_loaded_record().filter(|_| self.is_first_worker()) else { return };
         let (parameters, version) = (self.identity.deployment.get_parameters(), loaded.record.version);
         let Attempts { last_end_time, build_time, failure_count } = *self.attempts.lock();
-        let pause = match classify_index(parameters, &loaded.record, self.store.get_newest_record().as_ref()) {
+        let pause = match classify_index(
+            parameters,
+            &loaded.record,
+            self.store.get_newest_record().filter(|_| !is_lost).as_ref(),
+        ) {
             IndexState::Current | IndexState::Unused => return,
             _ if failure_count > 0 => RETRY_DELAY + build_time * (failure_count - 1).min(PAUSE_FACTOR),
             IndexState::Missing => Duration::ZERO,
@@ -135,7 +138,7 @@ impl IndexBuilder {
         });
     }
 
-    fn is_first_worker(&self) -> bool {
+    pub(super) fn is_first_worker(&self) -> bool {
         let directory = self.view.get_directory(Side::Own);
         let servers = directory.members.iter().filter(|member| member.is_active() && member.role.serves_fetches());
         servers.map(|member| member.id).min() == Some(self.identity.id)
@@ -150,16 +153,16 @@ impl IndexBuilder {
                 .call_worker(Side::Peer, helper, StartIndexBuild { version }, TIMING.attempt_timeout)
                 .await??)
         };
-        let (copy, ()) = tokio::try_join!(biased; self.copy_version(version), start_helper)?;
+        let (copy, ()) = tokio::try_join!(biased; self.source.copy_version(version), start_helper)?;
         let start_time = Instant::now();
-        let build = self.build_index(copy).await;
+        let build = self.build_index(copy).await?;
         *build_time = start_time.elapsed();
         let key = self.keyring.get_secrets()?.derive_receipt_key();
         let signed = Signed::new(&key, self.identity.deployment.get_id(), build.record.clone());
         let helper_timeout = MIN_HELPER_TIMEOUT + *build_time * PAUSE_FACTOR;
         let helper_signature = timeout(helper_timeout, self.request_signature(helper, &signed)).await;
         let helper_signature = helper_signature.with_context(|| format!("the helper is {helper_timeout:?} late"))??;
-        self.load_build(&build, signed.signature, helper_signature).await
+        self.load_build(build, signed.signature, helper_signature).await
     }
 
     async fn request_signature(&self, helper: WorkerId, record: &Signed<IndexRecord>) -> Result<Signature> {
@@ -191,14 +194,14 @@ impl IndexBuilder {
         // The task outlives a cancelled call, so the state never stays `Running`.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
-            let copy = self.copy_version(version).await;
+            let copy = self.source.copy_version(version).await;
             let _ = sender.send(
                 copy.as_ref().map(drop).map_err(|error| Failure::new(ErrorCode::UnknownVersion, format!("{error:#}"))),
             );
-            self.helper_build.send_replace(match copy {
-                Ok(copy) => HelperBuild::Finished(Arc::new(self.build_index(copy).await)),
-                Err(_) => HelperBuild::None,
-            });
+            let build = async { self.build_index(copy?).await }.await;
+            let log_error = |error: &_| tracing::warn!(%version, error = format!("{error:#}"), "cannot build an index");
+            self.helper_build
+                .send_replace(build.inspect_err(log_error).map_or(HelperBuild::None, HelperBuild::Finished));
         });
         Ok(receiver.await?)
     }
@@ -221,33 +224,31 @@ impl IndexBuilder {
         );
         let signature = self.keyring.get_secrets()?.derive_receipt_key().sign(deployment.get_id(), record);
         tokio::spawn(async move {
-            if let Err(error) = self.load_build(&build, signed.signature, signature).await {
+            if let Err(error) = self.load_build(build, signed.signature, signature).await {
                 tracing::warn!(error = format!("{error:#}"), "cannot load an index");
             }
         });
         Ok(Some(signature))
     }
 
-    /// A build can outlast many rounds, and a serving table that it held would keep later ones from loading.
-    async fn copy_version(&self, version: Version) -> Result<VersionCopy> {
-        self.store.release_replaced_index();
-        Ok(self.tables.copy_version(&self.compute, version).await?)
+    async fn build_index(&self, copy: CopiedVersion) -> Result<Arc<Build>> {
+        let start_time = Instant::now();
+        let (gram, entries) = self.source.gather_entries(&copy).await?;
+        let gather_ms = start_time.elapsed().as_millis() as u64;
+        let build = self.compute.run(Priority::Index, move || create_build(&copy.locations, &gram, entries)).await;
+        let elapsed_ms = start_time.elapsed().as_millis() as u64;
+        tracing::info!(version = %build.record.version, gather_ms, elapsed_ms, "built an index");
+        Ok(Arc::new(build))
     }
 
-    async fn build_index(&self, copy: VersionCopy) -> Build {
-        let (settings, start_time) = (self.identity.deployment.get_parameters().learning.clone(), Instant::now());
-        let build = self.compute.run(Priority::Index, move || Build::new(&settings, copy)).await;
-        tracing::info!(version = %build.record.version, elapsed_ms = start_time.elapsed().as_millis() as u64, "built an index");
-        build
-    }
-
-    async fn load_build(&self, build: &Build, leader_signature: Signature, helper_signature: Signature) -> Result<()> {
+    async fn load_build(
+        &self,
+        build: Arc<Build>,
+        leader_signature: Signature,
+        helper_signature: Signature,
+    ) -> Result<()> {
         let signed = SignedIndex { record: build.record.clone(), leader_signature, helper_signature };
-        let read_chunk = |chunk_index: usize| {
-            let chunk = build.pages.chunks(CHUNK_PAGE_COUNT).nth(chunk_index).unwrap_or_default();
-            std::future::ready(Ok(bytemuck::cast_slice(chunk).to_vec().into()))
-        };
-        self.store.load_index(signed, (build.public_part.clone(), build.chunk_hashes.clone()), read_chunk).await
+        self.replicator.distribute_build(signed, build).await
     }
 }
 
@@ -261,23 +262,16 @@ impl HelperBuild {
     }
 }
 
-impl Build {
-    /// It frees each of the `parts` once it has encoded its rows.
-    fn new(settings: &Settings, (locations, parts): VersionCopy) -> Self {
-        let compute_gram =
-            || GramSums::from_rows(settings, parts.iter().flatten().map(ServingRow::decode)).compute_gram().into();
-        let gram = locations.manifest.gram.clone().unwrap_or_else(compute_gram);
-        let Index { public, pages } =
-            Index::build(settings, &gram, parts.into_iter().flatten().map(|row| row.decode()));
-        let public_part = Payload::from(borsh::to_vec(&public).expect("the masses of an index are numbers"));
-        let (source, chunk_hashes) = (&locations.version.record, IndexRecord::compute_chunk_hashes(&pages));
-        let record = IndexRecord {
-            version: source.version,
-            record_hash: source.compute_hash(),
-            change_count: source.changes.change_count,
-            public_hash: hash_bytes(&public_part),
-            pages_hash: IndexRecord::compute_pages_hash(&chunk_hashes),
-        };
-        Self { record, public_part, chunk_hashes, pages }
-    }
+fn create_build(locations: &ModelLocations, gram: &Gram, entries: Vec<Entry>) -> Build {
+    let Index { public, pages } = Index::from_entries(gram, entries);
+    let public_part = Payload::from(borsh::to_vec(&public).expect("the masses of an index are numbers"));
+    let (source, chunk_hashes) = (&locations.version.record, IndexRecord::compute_chunk_hashes(&pages));
+    let record = IndexRecord {
+        version: source.version,
+        record_hash: source.compute_hash(),
+        change_count: source.changes.change_count,
+        public_hash: hash_bytes(&public_part),
+        pages_hash: IndexRecord::compute_pages_hash(&chunk_hashes),
+    };
+    Build { record, public_part, chunk_hashes, pages }
 }

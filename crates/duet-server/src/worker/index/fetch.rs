@@ -5,20 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use duet_dpf::{FetchKey, add_answer};
+use duet_control::{RangeId, WorkerRole};
+use duet_dpf::add_answer;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{
     DeviceId, MaskSecret, MaskedAnswer, OpeningKey, PLANE_COUNT, Party, Payload, Request, RequestKind, Version, encode,
 };
 use duet_transport::{Router, Side};
+use futures::future::try_join_all;
 use tokio::sync::Mutex;
 
+use super::loaded::LoadedIndex;
 use super::store::IndexStore;
 use crate::Failure;
-use crate::api::{ForwardPageFetch, RelayPageFetches};
+use crate::api::{ForwardPageFetch, RelayPageFetches, ScanPlanes};
 use crate::worker::admission::{AdmissionControl, BatchPermit, Window};
 use crate::worker::batching::{Batches, Job, Queue, create_queue, respond_to_failures};
 use crate::worker::compute::{Compute, Priority};
+use crate::worker::fetch::OpenedFetch;
 use crate::worker::keyring::{Keyring, Token};
 use crate::worker::network::Network;
 use crate::worker::view::View;
@@ -66,10 +70,10 @@ impl PageFetcher {
     }
 
     pub(super) fn create_router(self: &Arc<Self>) -> Router {
-        match self.identity.party {
+        route(self, Self::handle_scan_planes).merge(match self.identity.party {
             Party::Leader => route(self, Self::handle_forwarded_fetch),
             Party::Helper => route(self, Self::handle_relayed_fetches),
-        }
+        })
     }
 
     /// A worker without any index passes the fetch on, because a load balancer does not know the roles.
@@ -112,7 +116,7 @@ impl PageFetcher {
     async fn process_batch(self: Arc<Self>, jobs: Vec<Job>, permit: BatchPermit) {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let (jobs, opened) = respond_to_failures(jobs, self.keyring.open_requests(requests, open_fetch).await);
-        let mut groups = BTreeMap::<Version, (Vec<Job>, Vec<FetchKey>)>::new();
+        let mut groups = BTreeMap::<Version, (Vec<Job>, Vec<OpenedFetch>)>::new();
         for (job, (key, _)) in jobs.into_iter().zip(opened) {
             groups.entry(job.request.get_header().version).or_default().extend([(job, key)]);
         }
@@ -136,7 +140,7 @@ impl PageFetcher {
         &self,
         version: Version,
         jobs: &[Job],
-        keys: Vec<FetchKey>,
+        keys: Vec<OpenedFetch>,
     ) -> Result<Vec<Result<Vec<u8>, Failure>>, Failure> {
         let index = self.store.wait_for_index(version).await?;
         let fetches = jobs.iter().map(|job| (Payload(job.request.as_bytes().clone()), job.token.get_helper_token()));
@@ -145,7 +149,7 @@ impl PageFetcher {
         let ((_, helper_answers), answers) = tokio::try_join!(
             biased;
             self.network.call_hedged(Side::Peer, &helpers, request),
-            self.store.scan_index(index, keys)
+            self.scan_planes(index, keys)
         )?;
         let combine = |(mut answer, helper_answer): (Vec<u8>, Result<MaskedAnswer, Failure>)| {
             let MaskedAnswer { nonce, bytes } = helper_answer?;
@@ -154,6 +158,47 @@ impl PageFetcher {
         };
         let combine_all = move || answers.into_iter().zip(helper_answers).map(combine).collect();
         Ok(self.compute.run(Priority::Fetch, combine_all).await)
+    }
+
+    /// Returns this operator's answer to each of `fetches`: from the planes of `index`, and from a worker of each other range.
+    async fn scan_planes(&self, index: Arc<LoadedIndex>, fetches: Vec<OpenedFetch>) -> Result<Vec<Vec<u8>>, Failure> {
+        let (keys, shares): (Vec<_>, Vec<_>) = fetches.into_iter().map(|fetch| (fetch.key, fetch.shares)).unzip();
+        let (version, own_range) = (index.signed.record.version, index.range);
+        let call_range = async |range: RangeId| {
+            let servers = self.network.list_range_neighbors(range, WorkerRole::serves_fetches);
+            let call = ScanPlanes { version, range, keys: shares.clone() };
+            Ok((range, self.network.call_hedged(Side::Own, &servers, call).await?.1))
+        };
+        let ranges = RangeId::list_all(own_range.count).filter(|range| *range != own_range);
+        let calls = Vec::from_iter(ranges.filter(|range| !range.get_planes().is_empty()).map(call_range));
+        let (own_answers, mut parts) =
+            tokio::try_join!(biased; self.store.scan_index(index, keys), try_join_all(calls))?;
+        if parts.is_empty() {
+            return Ok(own_answers);
+        }
+        parts.push((own_range, own_answers.into_iter().map(Payload::from).collect()));
+        parts.sort_by_key(|(range, _)| *range);
+        let join_parts = move |key_index: usize| {
+            Vec::from_iter(parts.iter().filter_map(|(_, answers)| Some(&answers.get(key_index)?[..]))).concat()
+        };
+        let key_count = shares.len();
+        Ok(self.compute.run(Priority::Fetch, move || (0..key_count).map(join_parts).collect()).await)
+    }
+
+    async fn handle_scan_planes(self: Arc<Self>, call: ScanPlanes) -> Result<Result<Vec<Payload>, Failure>> {
+        let (ScanPlanes { version, range, keys }, party) = (call, self.identity.party);
+        ensure!(keys.len() <= BATCH_SIZE, "the batch has {} keys, expected at most {BATCH_SIZE}", keys.len());
+        let decode_keys = move |fetcher: &Self| -> Result<Vec<_>, _> {
+            keys.iter().map(|shares| shares.decode_key(fetcher.store.get_catalog(), party)).collect()
+        };
+        let keys = self.compute.run_with(&self, Priority::Check, decode_keys).await?;
+        let answer = async {
+            let _permit = self.admission.admit_relay(keys.len())?;
+            let index = Some(self.store.wait_for_index(version).await?).filter(|index| index.range == range);
+            let index = index.ok_or_else(|| Failure::new(ErrorCode::Unavailable, "a worker's range has changed"))?;
+            Ok(self.store.scan_index(index, keys).await?.into_iter().map(Payload::from).collect())
+        };
+        Ok(answer.await)
     }
 
     async fn handle_relayed_fetches(self: Arc<Self>, batch: RelayPageFetches) -> Result<BatchResult> {
@@ -175,7 +220,7 @@ impl PageFetcher {
             }));
         }
         let record = index.signed.record.clone();
-        let mut answers = self.store.scan_index(index, keys).await?.into_iter();
+        let mut answers = self.scan_planes(index, keys).await?.into_iter();
         let mut mask_answer = move |secret: MaskSecret| {
             secret.mask_page_answer(&record, answers.next().expect("each opened key has an answer"), &mut rand::rng())
         };
@@ -189,6 +234,6 @@ fn open_fetch(
     request: &Request,
     _: DeviceId,
     key: &OpeningKey,
-) -> Result<(FetchKey, Option<MaskSecret>), duet_protocol::Error> {
-    request.open_fetch(identity.deployment.get_key_catalog(RequestKind::PageFetch), identity.party, key)
+) -> Result<(OpenedFetch, Option<MaskSecret>), duet_protocol::Error> {
+    OpenedFetch::open(request, identity.deployment.get_key_catalog(RequestKind::PageFetch), identity.party, key)
 }

@@ -69,7 +69,7 @@ async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoRespons
     let mut newest = api.store.get_newest();
     if classify(&newest) == IndexState::Missing {
         let _permit = api.admission.admit_public_read().await?;
-        newest = api.replicator.find_newest_index(Side::Own).await.map(|(_, signed)| signed);
+        newest = api.replicator.find_newest_index(Side::Own, None).await.map(|(_, signed)| signed);
     }
     match classify(&newest) {
         IndexState::Unused => {

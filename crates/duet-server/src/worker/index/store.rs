@@ -1,10 +1,12 @@
 //! The indexes that this worker answers from.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
+use duet_control::RangeId;
 use duet_dpf::{Backend, Catalog, FetchEvaluator, FetchKey};
+use duet_model::Page;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Digest, IndexRecord, Payload, RequestKind, SignedIndex, Version, hash_bytes};
 use parking_lot::Mutex;
@@ -16,7 +18,7 @@ use super::loaded::LoadedIndex;
 use crate::Failure;
 use crate::monitor::WorkerMetrics;
 use crate::worker::compute::{Compute, Priority};
-use crate::worker::view::wait_for_value;
+use crate::worker::view::{View, wait_for_value};
 use crate::worker::{Identity, Shared};
 
 /// A replaced index stays this long, for the phones that are downloading its public part: 1 MB at 100 kbit/s.
@@ -24,7 +26,16 @@ const RELEASE_DELAY: Duration = Duration::from_secs(90);
 /// A page fetch waits this long for an index that this worker is still copying.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// An index with all its planes, as the worker that has built it holds it.
+pub(super) struct Build {
+    pub(super) record: IndexRecord,
+    pub(super) public_part: Payload,
+    pub(super) chunk_hashes: Vec<Digest>,
+    pub(super) pages: Vec<Page>,
+}
+
 pub(super) struct IndexStore {
+    view: Arc<View>,
     identity: Arc<Identity>,
     compute: Arc<Compute>,
     metrics: Arc<WorkerMetrics>,
@@ -35,6 +46,10 @@ pub(super) struct IndexStore {
     /// The newest index and at most one other, oldest first.
     indexes: watch::Sender<Vec<Arc<LoadedIndex>>>,
     release_time: Mutex<Instant>,
+    /// The co-signed build from which each range is copying its planes.
+    pub(super) build: Mutex<Weak<Build>>,
+    /// Held during a load, so that at most two indexes are in memory.
+    load_lock: tokio::sync::Mutex<()>,
 }
 
 impl IndexStore {
@@ -44,10 +59,13 @@ impl IndexStore {
         version_gauge.set(-1);
         Self {
             version_gauge,
+            view: shared.view.clone(),
+            build: Mutex::default(),
+            load_lock: tokio::sync::Mutex::default(),
             identity: shared.identity.clone(),
             compute: shared.compute.clone(),
             metrics: shared.metrics.clone(),
-            backend: shared.evaluator.backend(),
+            backend: shared.evaluators.backend,
             evaluator: OnceLock::new(),
             indexes: watch::Sender::default(),
             release_time: Mutex::new(Instant::now()),
@@ -82,21 +100,26 @@ impl IndexStore {
         index.ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("index {version} has been replaced")))
     }
 
-    /// Loads the index `signed` and starts to answer from it, unless this worker has a newer one by then. `read_chunk` supplies
-    /// its pages. Each step is a short job, so that no scan waits long behind it.
+    /// Loads the planes of `range` in the index `signed` and starts to answer from them, unless this worker has that index or a
+    /// newer one. `read_chunk` takes a plane and the index of one of its chunks. Each step is a short job, so that no scan waits long behind it.
     pub(super) async fn load_index<F: Future<Output = Result<Payload>>>(
         &self,
-        signed: SignedIndex,
+        (signed, range): (SignedIndex, RangeId),
         (public_part, chunk_hashes): (Payload, Vec<Digest>),
-        read_chunk: impl Fn(usize) -> F,
+        read_chunk: impl Fn(usize, usize) -> F,
     ) -> Result<()> {
+        let _guard = self.load_lock.lock().await;
         let (version, start_time) = (signed.verify(&self.identity.deployment)?.version, Instant::now());
+        self.release_other_ranges();
+        if self.get_newest_record().is_some_and(|newest| newest.version >= version) {
+            return Ok(());
+        }
         self.release_replaced_index();
         let catalog = self.get_catalog().clone();
-        let allocate = move || LoadedIndex::new(&catalog, signed, public_part, chunk_hashes);
+        let allocate = move || LoadedIndex::new((&catalog, range), signed, public_part, chunk_hashes);
         let mut index = self.compute.run(Priority::Fetch, allocate).await?;
-        for chunk_index in 0..index.chunk_hashes.len() {
-            let bytes = read_chunk(chunk_index).await?;
+        for chunk_index in index.list_chunks() {
+            let bytes = read_chunk(index.get_plane(chunk_index), chunk_index).await?;
             index = self
                 .compute
                 .run(Priority::Fetch, move || index.write_chunk(chunk_index, &bytes).map(|()| index))
@@ -104,12 +127,8 @@ impl IndexStore {
         }
         let index = Arc::new(self.compute.run(Priority::Index, move || index.hash_planes().map(|()| index)).await?);
         *self.release_time.lock() = Instant::now() + RELEASE_DELAY;
-        self.update_indexes(|indexes| {
-            if indexes.last().is_none_or(|newest| newest.signed.record.version < version) {
-                indexes.drain(..indexes.len().saturating_sub(1));
-                indexes.push(index);
-            }
-        });
+        self.update_indexes(|indexes| indexes.push(index));
+        self.release_other_ranges();
         tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded an index");
         Ok(())
     }
@@ -120,7 +139,7 @@ impl IndexStore {
         result.map(Payload::from).map_err(|error| self.drop_damaged_index(version, &error))
     }
 
-    /// Returns this operator's answer to each of `keys`.
+    /// Returns the answers of the planes of `index` to each of `keys`.
     pub(super) async fn scan_index(
         self: &Arc<Self>,
         index: Arc<LoadedIndex>,
@@ -165,6 +184,12 @@ impl IndexStore {
 
     pub(super) fn release_replaced_index(&self) {
         self.update_indexes(|indexes| drop(indexes.drain(..indexes.len().saturating_sub(1))));
+    }
+
+    /// Frees the planes that this worker has loaded for an earlier range.
+    pub(super) fn release_other_ranges(&self) {
+        let range = self.view.get_range();
+        self.update_indexes(|indexes| indexes.retain(|index| index.range == range));
     }
 
     pub(super) fn clear(&self) {

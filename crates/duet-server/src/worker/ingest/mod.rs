@@ -28,9 +28,10 @@ use crate::api::GetBacklog;
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
 use crate::worker::admission::AdmissionControl;
-use crate::worker::aggregation::{Aggregator, Evaluators, FirstPass, WidthLoader};
+use crate::worker::aggregation::{Aggregator, FirstPass, WidthLoader};
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
+use crate::worker::evaluators::Evaluators;
 use crate::worker::keyring::Keyring;
 use crate::worker::ledger_record::LedgerRecorder;
 use crate::worker::memory_faults::MemoryFaults;
@@ -71,7 +72,7 @@ impl Ingest {
         let (queue, batches) = create_queue(&shared.admission.upload_window);
         Self {
             identity: shared.identity.clone(),
-            evaluators: aggregator.evaluators.clone(),
+            evaluators: shared.evaluators.clone(),
             compute: shared.compute.clone(),
             keyring: shared.keyring.clone(),
             recorder: shared.recorder.clone(),

@@ -94,6 +94,42 @@ async fn a_home_screen_equals_duet_recommend_hides_the_ratings_and_works_offline
 }
 
 #[tokio::test]
+async fn an_index_over_ranges_equals_duet_recommend_and_outlasts_the_loss_of_one_range_at_both_operators() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        let parameters = &mut options.parameters;
+        (parameters.learning.rule, parameters.catalog_rows) = (Rule::Ranking, 3100);
+        (parameters.options.section_rows, options.workers_per_operator, options.min_range_count) = (Some(1024), 3, 3);
+    })
+    .await;
+    let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+    phone.run_session(&Vec::from_iter((0..290).map(|index| Rating { row: 10 * index, value: 4.0 }))).await.unwrap();
+    let ratings = Vec::from_iter([10, 1500, 2800].map(|row| Rating { row, value: 5.0 }));
+    refresh_from_version(&mut phone, &ratings, Version(1)).await;
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let rows = admin.download_model(Version(1)).await.unwrap();
+    let model = ServedModel::new(&cluster.get_deployment().get_parameters().learning, &rows);
+    let expected = Vec::from_iter(model.recommend_tracks(&ratings, 3100).iter().map(|track| track.row));
+    assert_eq!(list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 3100).unwrap()), expected);
+
+    // The leader's builder, which is its first worker, keeps its own planes and must notice the loss.
+    let list_workers = async |party| cluster.get_admin(party).unwrap().get_ledger_status().await.unwrap().workers;
+    let (leaders, helpers) = (list_workers(Party::Leader).await, list_workers(Party::Helper).await);
+    let lost_range = leaders.last().unwrap().range;
+    assert_eq!(lost_range.count, 3);
+    let is_lost = |address: String| {
+        leaders.iter().chain(&helpers).any(|worker| worker.range == lost_range && worker.info.address == address)
+    };
+    let nodes = cluster.list_nodes().iter().filter(|node| is_lost(node.rpc.advertised.to_string()));
+    let lost = Vec::from_iter(nodes.map(|node| node.id));
+    assert_eq!(lost.len(), 2);
+    lost.iter().for_each(|&id| cluster.kill(id).unwrap());
+    lost.iter().for_each(|&id| cluster.start(id).unwrap());
+    let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+    wait_until("the index is complete again", async || phone.refresh_cache(&ratings, None).await.is_ok()).await;
+    assert_eq!(list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 3100).unwrap()), expected);
+}
+
+#[tokio::test]
 async fn an_index_follows_a_change_to_the_ranking_rule_and_outlasts_the_loss_of_all_workers_memory() {
     let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
     let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());

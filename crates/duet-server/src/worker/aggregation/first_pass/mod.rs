@@ -22,13 +22,13 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use super::evaluators::Evaluators;
 use super::segment_keys::{KeyLoader, LoadedKeys, SegmentKeys};
 use super::sum::Sum;
 use super::throughput::Throughput;
 use crate::monitor::WorkerMetrics;
 use crate::worker::Shared;
 use crate::worker::compute::{Compute, Priority};
+use crate::worker::evaluators::Evaluators;
 use crate::worker::events::EventQueue;
 use crate::worker::keyring::Keyring;
 use crate::worker::memory_faults::MemoryFaults;
