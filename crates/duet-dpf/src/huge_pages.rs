@@ -31,7 +31,10 @@ impl MappedBlocks {
     pub(crate) fn reserve(&mut self, block_count: usize) -> &mut [Block] {
         if self.len() < block_count {
             let layout = Layout::array::<Block>(block_count).expect("block_count fits the address space");
-            self.0 = Some(map_huge_pages(layout.size()).unwrap_or_else(|_| handle_alloc_error(layout)));
+            // On small pages, a buffer that should stay in the L2 cache collides with itself, and misses the TLB.
+            let byte_count =
+                if layout.size() < HUGE_PAGE_BYTES / 2 { layout.size() } else { layout.size().max(HUGE_PAGE_BYTES) };
+            self.0 = Some(map_huge_pages(byte_count).unwrap_or_else(|_| handle_alloc_error(layout)));
         }
         &mut self[..block_count]
     }

@@ -24,8 +24,8 @@ pub(crate) use matrix::{AddProducts, Coefficients, Tile};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
 pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
 pub(crate) use update::{
-    CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, ReadTotals, TILE_LEAVES, add_key_buckets,
-    convert_totals, count_bucket_blocks,
+    AddPendingLeaves, CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, RangeSums, ReadTotals,
+    TILE_LEAVES, convert_totals,
 };
 use vector::Vector;
 

@@ -85,16 +85,10 @@ fn multiply_lanes(lanes: &[u32; EMBEDDING_LANE_COUNT], weights: &[u32; EMBEDDING
 pub(crate) struct RowSecret(pub(super) [u8; 16]);
 
 impl RowSecret {
-    /// Returns a bit for each of the lanes from `4 * index` to `4 * index + 3`, which is set if the lane is negated.
+    /// Returns a bit for each of the 32 lanes from `32 * index`, which is set if the lane is negated.
     #[inline(always)]
-    pub(crate) fn get_signs(&self, index: usize) -> usize {
-        usize::from(self.0[index / 2] >> (4 * (index % 2))) % 16
-    }
-
-    /// Returns a bit for each of lanes 0 to 63, which is set if the lane is negated.
-    #[inline(always)]
-    pub(crate) fn get_embedding_signs(&self) -> u64 {
-        u128::from_le_bytes(self.0) as u64
+    pub(crate) fn get_signs(&self, index: usize) -> u32 {
+        u32::from_le_bytes(self.0.as_chunks().0[index])
     }
 
     #[inline(always)]

@@ -51,7 +51,7 @@ impl RangeChallenge {
             }
             for (_, secret) in self.list_checked_positions(positions) {
                 let signed_lanes: [u32; LANE_COUNT] =
-                    std::array::from_fn(|lane| match secret.get_signs(lane / 4) >> (lane % 4) & 1 {
+                    std::array::from_fn(|lane| match secret.get_signs(lane / 32) >> (lane % 32) & 1 {
                         0 => lanes[lane],
                         _ => lanes[lane].wrapping_neg(),
                     });

@@ -8,8 +8,8 @@ use super::layout::TreeIndex;
 use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
-    CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES, PackKeys,
-    add_key_buckets, count_bucket_blocks,
+    AddPendingLeaves, CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES,
+    PackKeys, RangeSums,
 };
 use crate::memory_checksum::sum_words;
 use crate::partial_check::RangeTerms;
@@ -18,12 +18,15 @@ use crate::prg::{Block, context, derive_key};
 use crate::range::{BucketSums, ComparisonInputs, Projections};
 use crate::{Backend, Challenge, Error, PartialCheck, RangeChallenge, Sign};
 
+/// No thread can take over a part of a task, so with long tasks the others would wait for one that is preempted.
+const MAX_TASK_CHUNKS: usize = 4;
+
 /// The memory that passes reuse.
 #[derive(Default)]
 pub(super) struct Buffers {
     packed_keys: Pool<MappedBlocks>,
     node_states: Pool<MappedBlocks>,
-    buckets: Pool<MappedBlocks>,
+    range_sums: Pool<RangeSums>,
 }
 
 pub(super) struct Batch<'a> {
@@ -51,8 +54,7 @@ pub(super) struct BatchChallenges<'a> {
 struct PartialSums {
     /// Those of the sparsity check, for each key of each full group.
     leaf_sums: Vec<[Block; 2]>,
-    /// Those of the range check, for each group.
-    buckets: MappedBlocks,
+    range_sums: RangeSums,
     /// A buffer for one group and one chunk.
     activities: AlignedBlocks,
     /// The checksums of the chunks' weights and of their leaves' candidates, each taken after the last read.
@@ -61,7 +63,7 @@ struct PartialSums {
 
 impl Batch<'_> {
     pub(super) fn accumulate(mut self) -> Result<(), Error> {
-        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel))?;
+        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel), |_| {})?;
         self.verify_keys()
     }
 
@@ -69,14 +71,14 @@ impl Batch<'_> {
     pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<PartialCheck>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
         let has_limits = challenges.ranges.iter().any(|ranges| ranges[0].has_limits());
-        let bucket_blocks = if has_limits { count_bucket_blocks(group_size) } else { 0 };
-        let partial_sums = Pool::<PartialSums>::default();
-        self.evaluate_chunks(|kernel, backend| {
+        let (backend, format, partial_sums) = (self.backend, self.format, Pool::<PartialSums>::default());
+        let check_chunk = |kernel: EvaluateChunk, backend: Backend| {
             let secrets = challenges.list_chunk_secrets(kernel.chunk);
-            partial_sums.lend_value(|PartialSums { leaf_sums, buckets, activities, input_sums }| {
+            partial_sums.lend_value(|PartialSums { leaf_sums, range_sums, activities, input_sums }| {
                 if leaf_sums.is_empty() {
-                    (*leaf_sums, *buckets) = (vec![[0; 2]; group_count * group_size], buffers.buckets.take_value());
-                    buckets.reserve(group_count * bucket_blocks).fill(0);
+                    (*leaf_sums, *range_sums) =
+                        (vec![[0; 2]; group_count * group_size], buffers.range_sums.take_value());
+                    range_sums.reset(if has_limits { group_count } else { 0 }, group_size);
                 }
                 let (weights, chunk) = (challenges.sparsity.get_weight_pairs(kernel.chunk.first_leaf), kernel.chunk);
                 let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
@@ -84,21 +86,27 @@ impl Batch<'_> {
                     weights,
                     leaf_sums,
                     secrets,
-                    buckets,
+                    range_sums,
                     activities: activities.reserve(MAX_SUBTREE_LEAVES),
                 });
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
                 *input_sums = add_sums(*input_sums, challenges.sum_chunk_inputs(chunk));
             });
+        };
+        let partial_sums = self.evaluate_chunks(check_chunk, |groups| {
+            let mut parts = partial_sums.take_all_values();
+            parts
+                .par_iter_mut()
+                .for_each(|part| backend.run_kernel(AddPendingLeaves { format, groups, sums: &mut part.range_sums }));
+            parts
         })?;
-        let (partial_sums, backend) = (partial_sums.into_values(), self.backend);
         let start_check = |group: usize, index: usize, key: &UpdateKey| {
             let (mut leaf_sums, challenge) = ([0; 2], challenges.ranges[group][index]);
             let mut sums = challenge.has_limits().then(BucketSums::zeroed);
             for part in &partial_sums {
                 leaf_sums = [0, 1].map(|half| leaf_sums[half] ^ part.leaf_sums[group * group_size + index][half]);
                 if let Some(sums) = &mut sums {
-                    add_key_buckets(&part.buckets[group * bucket_blocks..][..bucket_blocks], group_size, index, sums);
+                    part.range_sums.add_key_buckets(group, group_size, index, sums);
                 }
             }
             let (sparsity, rows) = (challenges.sparsity, challenges.sparsity.get_rows());
@@ -122,7 +130,7 @@ impl Batch<'_> {
         });
         let states: Result<_, _> = states.collect();
         let input_sums = partial_sums.iter().map(|part| part.input_sums).fold([0; 2], add_sums);
-        partial_sums.into_iter().for_each(|part| buffers.buckets.return_value(part.buckets));
+        partial_sums.into_iter().for_each(|part| buffers.range_sums.return_value(part.range_sums));
         self.verify_keys()?;
         challenges.verify_checksums(input_sums)?;
         states
@@ -134,8 +142,13 @@ impl Batch<'_> {
         are_intact.then_some(()).ok_or(Error::DamagedKey)
     }
 
-    /// Packs the keys, and passes the kernel of each chunk to `run_kernel`. Fails if they or a chunk have changed.
-    fn evaluate_chunks(&mut self, run_kernel: impl Fn(EvaluateChunk, Backend) + Sync) -> Result<(), Error> {
+    /// Packs the keys, passes the kernel of each chunk to `run_kernel`, and then the packed keys to `finish_pass`. Fails if
+    /// they or a chunk have changed.
+    fn evaluate_chunks<T>(
+        &mut self,
+        run_kernel: impl Fn(EvaluateChunk, Backend) + Sync,
+        finish_pass: impl FnOnce(&[Block]) -> T,
+    ) -> Result<T, Error> {
         let Self { backend, format, buffers, sign, .. } = *self;
         let (chunks, group_count) = (std::mem::take(&mut self.chunks), self.groups.len());
         buffers.packed_keys.lend_value(|memory| {
@@ -148,20 +161,23 @@ impl Batch<'_> {
                 });
             let checksums: Vec<u64> = checksums.collect();
             let next_chunks = Vec::from_iter(chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk));
-            chunks.into_par_iter().zip(next_chunks).try_for_each(|((chunk, totals), next_chunk)| {
-                buffers.node_states.lend_value(|states| {
-                    let totals = sign.map(|sign| (sign, totals));
-                    let check = None;
-                    run_kernel(
-                        EvaluateChunk { format, groups, group_count, chunk, next_chunk, states, totals, check },
-                        backend,
-                    );
-                });
-                (chunk.compute_checksum() == chunk.checksum).then_some(()).ok_or(Error::DamagedMemory("a layout"))
-            })?;
+            chunks.into_par_iter().zip(next_chunks).with_max_len(MAX_TASK_CHUNKS).try_for_each(
+                |((chunk, totals), next_chunk)| {
+                    buffers.node_states.lend_value(|states| {
+                        let totals = sign.map(|sign| (sign, totals));
+                        let check = None;
+                        run_kernel(
+                            EvaluateChunk { format, groups, group_count, chunk, next_chunk, states, totals, check },
+                            backend,
+                        );
+                    });
+                    (chunk.compute_checksum() == chunk.checksum).then_some(()).ok_or(Error::DamagedMemory("a layout"))
+                },
+            )?;
+            let output = finish_pass(groups);
             let groups = groups.par_chunks(format.count_group_blocks()).zip(checksums);
             let are_intact = groups.all(|(group, checksum)| sum_words(bytemuck::cast_slice(group)) == checksum);
-            are_intact.then_some(()).ok_or(Error::DamagedKey)
+            are_intact.then_some(output).ok_or(Error::DamagedKey)
         })
     }
 }

@@ -4,19 +4,18 @@ use std::mem::MaybeUninit;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::{Vector, unroll};
 use crate::prg::{ROUND_COUNT, RoundKeys};
 use crate::slots::{Candidates, TABLE_COUNT};
 use crate::tree::Arity;
-use crate::update::{GRAPH_COUNT, LEAF_BLOCKS, PLANE_BLOCKS};
+use crate::update::{GRAPH_COUNT, LEAF_BLOCKS};
 
 /// The vectors that are encrypted together in most steps: the latency of an AES round times the number of AES units.
 pub(crate) const GROUP_VECTORS: usize = 8;
 /// An offset counts eighths of a vector, which is the largest unit that an x86 address scales by at no cost.
 const OFFSETS_PER_VECTOR: usize = 8;
 /// Vectors that any offset can reach. Buffers are this long, so that reading through an entry needs no bounds check.
-pub(super) const WINDOW_VECTORS: usize = (1 << u16::BITS) / OFFSETS_PER_VECTOR + LEAF_BLOCKS + 2;
+pub(in crate::kernels) const WINDOW_VECTORS: usize = (1 << u16::BITS) / OFFSETS_PER_VECTOR + LEAF_BLOCKS + 2;
 
 /// A node or a leaf: the offsets of its state and of its word in each table.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -39,6 +38,12 @@ impl Entry {
     #[inline]
     pub(crate) fn select_child(self, child: usize) -> Self {
         Self { words: self.words.map(|offset| offset.wrapping_add((child * OFFSETS_PER_VECTOR) as u16)), ..self }
+    }
+
+    /// Returns the entry with the same words and the state at `state_index`.
+    #[inline(always)]
+    pub(crate) fn move_state(self, state_index: usize) -> Self {
+        Self { state: (state_index * OFFSETS_PER_VECTOR) as u16, ..self }
     }
 
     #[inline(always)]
@@ -71,21 +76,11 @@ unsafe impl<V: Pod> Zeroable for GroupCipher<V> {}
 unsafe impl<V: Pod> Pod for GroupCipher<V> {}
 
 /// What the entries of one level refer to.
+#[derive(Clone, Copy)]
 pub(crate) struct Source<'a, V> {
     pub(super) cipher: &'a GroupCipher<V>,
     pub(super) states: &'a [V; WINDOW_VECTORS],
     pub(super) words: &'a [V; WINDOW_VECTORS],
-}
-
-/// Work that is spread between the AES rounds of an expansion, because it is too long for the processor to overlap them.
-pub(crate) trait SideTask {
-    /// Is called for each `index` below 9, in order.
-    fn run_part(&mut self, index: usize);
-}
-
-impl SideTask for () {
-    #[inline(always)]
-    fn run_part(&mut self, _: usize) {}
 }
 
 /// Repeats `$body` for each of `$count` outputs.
@@ -96,7 +91,13 @@ macro_rules! for_each_output {
     };
 }
 
-impl<V: Vector> Source<'_, V> {
+impl<'a, V: Vector> Source<'a, V> {
+    /// Returns the source with the same words and with `states`, which is a whole window.
+    #[inline(always)]
+    pub(crate) fn with_states(self, states: &'a [V]) -> Self {
+        Self { states: states.first_chunk().expect("states is a whole window"), ..self }
+    }
+
     /// For each of `entries`, returns `blocks` of its expansion XOR those of its selected words.
     ///
     /// Where `i` has several bits set, the counter of `blocks[i]` must be affine in those bits, within the control bits.
@@ -106,18 +107,17 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
     ) -> [V; GROUP_VECTORS] {
-        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, [blocks; NODES], blocks, &mut ())
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, [blocks; NODES], blocks)
     }
 
-    /// Like [`expand_entries`](Self::expand_entries), for the leaves of update keys. Runs `task` between the rounds.
+    /// Like [`expand_entries`](Self::expand_entries), for the leaves of update keys.
     #[inline(always)]
     pub(crate) fn expand_leaves<const NODES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
         &self,
         entries: &[Entry; NODES],
         blocks: [usize; BLOCKS],
-        task: &mut impl SideTask,
     ) -> [V; OUTPUTS] {
-        self.expand_and_correct::<_, _, _, GRAPH_COUNT>(entries, [blocks; NODES], blocks, task)
+        self.expand_and_correct::<_, _, _, GRAPH_COUNT>(entries, [blocks; NODES], blocks)
     }
 
     /// Returns one child for each of `entries`, which are results of [`Entry::select_child`].
@@ -131,18 +131,7 @@ impl<V: Vector> Source<'_, V> {
         for node in 0..GROUP_VECTORS {
             counters[node] = [entries[node].locate_words()[0] & (arity.child_count() - 1)];
         }
-        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0], &mut ())
-    }
-
-    /// Prefetches the two payloads of a leaf's pair `pair`, without their first planes.
-    #[inline(always)]
-    pub(crate) fn prefetch_payloads(&self, entry: &Entry, pair: usize) {
-        for table in 2 * pair..2 * pair + 2 {
-            let blocks = &locate_vectors(self.words, entry.words[table])[PLANE_BLOCKS..];
-            for line in 0..size_of_val(blocks) / CACHE_LINE_BYTES {
-                V::prefetch(blocks.as_ptr().wrapping_byte_add(line * CACHE_LINE_BYTES));
-            }
-        }
+        self.expand_and_correct::<_, _, _, TABLE_COUNT>(entries, counters, [0])
     }
 
     #[inline(always)]
@@ -163,7 +152,6 @@ impl<V: Vector> Source<'_, V> {
         entries: &[Entry; NODES],
         counters: [[usize; BLOCKS]; NODES],
         blocks: [usize; BLOCKS],
-        task: &mut impl SideTask,
     ) -> [V; OUTPUTS] {
         const { assert!(OUTPUTS == NODES * BLOCKS && CONTROL_BITS * OUTPUTS <= 4 * (ROUND_COUNT - 1)) };
         let term_count = CONTROL_BITS * OUTPUTS;
@@ -176,7 +164,6 @@ impl<V: Vector> Source<'_, V> {
                 let (node, block) = (output / BLOCKS, output % BLOCKS);
                 self.apply_round(&entries[node], &mut outputs[node * BLOCKS..], block, counters[node][block], round, keys);
             });
-            task.run_part(round - 1);
             unroll!(offset in [0, 1, 2, 3] {
                 let term = term_count * (round - 1) / (ROUND_COUNT - 1) + offset;
                 if term < term_count * round / (ROUND_COUNT - 1) {

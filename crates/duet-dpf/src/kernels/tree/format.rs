@@ -67,6 +67,11 @@ impl<'a> GroupFormat<'a> {
     }
 
     #[inline(always)]
+    pub(in crate::kernels) fn get_leaf_level(&self) -> usize {
+        self.word_offsets.len() - 1
+    }
+
+    #[inline(always)]
     pub(super) fn get_arity(&self, level: usize) -> Arity {
         self.shape.get_arities()[level]
     }
@@ -81,7 +86,7 @@ impl<'a> GroupFormat<'a> {
     ) -> Source<'b, V> {
         let (ciphers, top_states) = group.split_at(CIPHER_VECTORS);
         Source {
-            cipher: &bytemuck::cast_slice(ciphers)[usize::from(level + 1 == self.word_offsets.len())],
+            cipher: &bytemuck::cast_slice(ciphers)[usize::from(level == self.get_leaf_level())],
             states: if level == 0 { top_states } else { states }.first_chunk().expect("states is a whole window"),
             words: group[self.word_offsets[level]..].first_chunk().expect("a window follows the last group"),
         }

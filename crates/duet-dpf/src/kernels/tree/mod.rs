@@ -11,8 +11,7 @@ mod plan;
 mod prefetch;
 
 pub(crate) use self::expand::Entry;
-use self::expand::WINDOW_VECTORS;
-pub(super) use self::expand::{GROUP_VECTORS, SideTask, Source};
+pub(super) use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
 pub(crate) use self::format::{GroupFormat, KeyKind};
 pub(crate) use self::pack::{KeyParts, PackKeys};
 pub(crate) use self::plan::{Subtree, SubtreePlanner, pad_entries};

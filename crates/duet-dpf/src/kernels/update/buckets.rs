@@ -39,7 +39,8 @@ unsafe impl<V: Pod> Zeroable for GroupBuckets<V> {}
 unsafe impl<V: Pod> Pod for GroupBuckets<V> {}
 
 /// Returns the size in blocks of the buckets of a group of `key_count` keys, which is the width of a vector.
-pub(crate) fn count_bucket_blocks(key_count: usize) -> usize {
+#[inline]
+pub(super) fn count_bucket_blocks(key_count: usize) -> usize {
     let vector_count = EMBEDDING_TABLES * EMBEDDING_BUCKETS * EMBEDDING_BLOCKS + SCALAR_TABLES * SCALAR_BUCKETS * 2;
     ACTIVITY_TABLES * EXTENDED_BUCKETS + key_count * vector_count
 }
@@ -70,7 +71,7 @@ impl<'a> Activities<'a> {
     #[inline(always)]
     pub(super) fn expand_leaves<V: Vector>(&mut self, source: &Source<V>, entries: &[Entry]) {
         for entries in entries.as_chunks().0 {
-            self.store_tile(entries, separate_halves(source.expand_leaves(entries, [HEAD_BLOCK], &mut ()))[1]);
+            self.store_tile(entries, separate_halves(source.expand_leaves(entries, [HEAD_BLOCK]))[1]);
         }
     }
 }
@@ -100,10 +101,10 @@ impl<V: Vector> GroupBuckets<V> {
     }
 }
 
-/// Adds the buckets of key `key` to `sums`. `group` holds the [`GroupBuckets`] of `key_count` keys.
+/// Adds the buckets of key `key` to `sums`. `group` starts with the [`GroupBuckets`] of `key_count` keys.
 ///
 /// This is no kernel, because the compiler takes minutes to vectorize its strided loads for the wide back ends.
-pub(crate) fn add_key_buckets(group: &[Block], key_count: usize, key: usize, sums: &mut BucketSums) {
+pub(super) fn add_key_buckets(group: &[Block], key_count: usize, key: usize, sums: &mut BucketSums) {
     let (activities, vectors) = group.split_at(ACTIVITY_TABLES * EXTENDED_BUCKETS);
     for (sums, table) in sums.activities.iter_mut().zip(activities.chunks(EXTENDED_BUCKETS)) {
         let lanes: &[u32] = bytemuck::cast_slice(table);

@@ -7,27 +7,14 @@ use bytemuck::Zeroable;
 use super::TILE_LEAVES;
 use super::buckets::{EMBEDDING_BLOCKS, GroupBuckets, SKEW_BLOCKS};
 use super::leaves::{HALF_BLOCKS, TileSource, join_half_leaf};
-use crate::kernels::tree::{Entry, SideTask, Source};
+use crate::kernels::tree::{Entry, Source};
 use crate::kernels::vector::{Vector, run_step, unroll};
 use crate::lane_pairs::PAIR_RADIX;
 use crate::prg::{BLOCK_BYTES, Block};
-use crate::range::{ACTIVITY_TABLES, EMBEDDING_BUCKETS, EMBEDDING_TABLES, RowSecret, SCALAR_TABLES};
+use crate::range::{ACTIVITY_TABLES, EMBEDDING_TABLES, RowSecret, SCALAR_TABLES};
 use crate::slots::Candidates;
 use crate::totals::CHECKSUM_WEIGHTS;
-use crate::update::{LEAF_BLOCKS, SCALAR_OFFSETS};
-
-/// For each two results of [`RowSecret::get_signs`], all ones in the lanes that are negated.
-///
-/// The kernel complements those lanes. Both parties thereby subtract 1 from the negation, which cancels.
-static SIGN_MASKS: PairTable<256> = {
-    let (mut masks, mut index) = ([[0; 2]; 256], 0);
-    while index < 8 * masks.len() {
-        let (signs, lane) = (index / 8, index % 8);
-        masks[signs][lane / 4] |= ((signs >> lane) as Block & 1) * ((u32::MAX as Block) << (32 * (lane % 4)));
-        index += 1;
-    }
-    PairTable(masks)
-};
+use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK};
 
 /// The low 32 bits of the negated weights of the checksum.
 static RESIDUAL_WEIGHTS: LazyLock<PairTable<{ EMBEDDING_BLOCKS + 1 }>> = LazyLock::new(|| {
@@ -47,45 +34,26 @@ pub(crate) struct ChunkSecrets {
     pub(crate) checked_leaves: Vec<CheckedLeaf>,
 }
 
-#[derive(Clone, Copy, Zeroable)]
+#[derive(Clone, Copy)]
 pub(crate) struct CheckedLeaf {
-    entry: Entry,
+    pub(super) entry: Entry,
     secret: RowSecret,
-    /// Indices of [`SIGN_MASKS`], for the even blocks of the embedding and for its odd blocks.
-    sign_pairs: [[u8; EMBEDDING_BLOCKS / 2]; 2],
 }
 
 impl CheckedLeaf {
     /// Describes the leaf at `index` in a dense chunk.
     #[inline]
     pub(crate) fn new(index: usize, candidates: Candidates, secret: RowSecret) -> Self {
-        const LOW_HALVES: u64 = 0x0000_ffff_0000_ffff;
-        let list_pairs = |signs: u64| {
-            // Each byte has the signs of one block, and its skewed block is two bytes away.
-            let signs = signs & 0x0f0f_0f0f_0f0f_0f0f;
-            let skewed_signs = (signs & LOW_HALVES) << 16 | signs >> 16 & LOW_HALVES;
-            (signs | skewed_signs << 4).to_le_bytes()
-        };
-        let signs = secret.get_embedding_signs();
-        let sign_pairs = [list_pairs(signs), list_pairs(signs >> 4)];
-        Self { entry: Entry::new(index, candidates, LEAF_BLOCKS), secret, sign_pairs }
-    }
-
-    #[inline(always)]
-    fn apply_signs<V: Vector>(&self, block: usize, lanes: V) -> V {
-        let index = match block {
-            EMBEDDING_BLOCKS => self.secret.get_signs(block) * 0x11,
-            _ => self.sign_pairs[block % 2][block / 2].into(),
-        };
-        lanes.xor(V::splat_pair(&SIGN_MASKS.0[index]))
+        Self { entry: Entry::new(index, candidates, LEAF_BLOCKS), secret }
     }
 }
 
 /// Adds checked leaves to the buckets. If every leaf is checked, it is also the source of their totals, so that each is
 /// expanded once.
 pub(super) struct LeafChecker<'a, V> {
-    source: &'a Source<'a, V>,
+    source: Source<'a, V>,
     buckets: &'a mut GroupBuckets<V>,
+    /// In the order of their states.
     leaves: &'a [CheckedLeaf],
     /// The blocks of the current tile's leaves.
     tile_blocks: [[V; LEAF_BLOCKS]; TILE_LEAVES],
@@ -93,61 +61,95 @@ pub(super) struct LeafChecker<'a, V> {
 
 impl<'a, V: Vector> LeafChecker<'a, V> {
     #[inline(always)]
-    pub(super) fn new(source: &'a Source<V>, buckets: &'a mut GroupBuckets<V>, leaves: &'a [CheckedLeaf]) -> Self {
+    pub(super) fn new(source: Source<'a, V>, buckets: &'a mut GroupBuckets<V>, leaves: &'a [CheckedLeaf]) -> Self {
         Self { source, buckets, leaves, tile_blocks: Zeroable::zeroed() }
     }
 
     /// Adds all leaves, for a caller that does not read them as a [`TileSource`].
     #[inline(always)]
     pub(super) fn add_all_leaves(&mut self) {
-        self.add_leaves(None);
+        for tile in self.leaves.chunks(TILE_LEAVES) {
+            let mut entries = [tile[0].entry; TILE_LEAVES];
+            for index in 0..tile.len() {
+                entries[index] = tile[index].entry;
+            }
+            self.add_leaves(&entries[..tile.len()]);
+        }
     }
 
-    /// Adds the leaves of `tile` and keeps their blocks, or without it all leaves.
-    ///
-    /// With enough registers, each half of a leaf is added during the expansion of the next half.
+    /// Adds the leaves of `tile`, and keeps their blocks.
     #[inline(always)]
-    fn add_leaves(&mut self, tile: Option<&[Entry]>) {
+    fn add_leaves(&mut self, tile: &[Entry]) {
         let (source, buckets, leaves, blocks) = (self.source, &mut *self.buckets, self.leaves, &mut self.tile_blocks);
         run_step!(V, {
-            // The first task adds zeros.
-            let (leaf, pairs, ends) = (&Zeroable::zeroed(), Zeroable::zeroed(), Zeroable::zeroed());
-            let (weights, residual, is_pipelined) = (&*RESIDUAL_WEIGHTS, V::zeroed(), V::REGISTER_COUNT > 16);
-            let mut task =
-                AddHalfLeaf { buckets, weights, leaf, bucket_indices: [0; _], half: 1, pairs, ends, residual };
-            for index in 0..tile.map_or(leaves.len(), <[_]>::len) {
-                let leaf = &leaves[if let Some(tile) = tile { tile[index].read_state_index() } else { index }];
-                let entries = std::array::from_ref(&leaf.entry);
+            for index in 0..tile.len().min(TILE_LEAVES) {
                 unroll!(half in [0, 1] {
-                    // The leaves of a tile are neighbors, and share most of their payloads.
-                    if tile.is_none() && index + 1 < leaves.len() {
-                        source.prefetch_payloads(&leaves[index + 1].entry, half);
-                    }
-                    task.half = 1 - half;
-                    let planes = match is_pipelined {
-                        true => source.expand_leaves(entries, HALF_BLOCKS[half], &mut task),
-                        false => source.expand_leaves(entries, HALF_BLOCKS[half], &mut ()),
-                    };
-                    if tile.is_some() {
-                        for plane in 0..planes.len() {
-                            blocks[index % TILE_LEAVES][HALF_BLOCKS[half][plane]] = planes[plane];
-                        }
-                    }
-                    (task.pairs, task.ends[half]) = join_half_leaf(planes);
-                    task.half = half;
-                    if half == 0 {
-                        task.start_leaf(leaf);
-                    }
-                    if !is_pipelined {
-                        task.run_all_parts();
+                    let planes: [V; 9] = source.expand_leaves(std::array::from_ref(&tile[index]), HALF_BLOCKS[half]);
+                    for plane in 0..planes.len() {
+                        blocks[index][HALF_BLOCKS[half][plane]] = planes[plane];
                     }
                 });
             }
-            if is_pipelined {
-                task.half = 1;
-                task.run_all_parts();
+        });
+        let weights = &*RESIDUAL_WEIGHTS;
+        run_step!(V, {
+            for index in 0..tile.len().min(TILE_LEAVES) {
+                add_to_buckets(buckets, weights, &leaves[tile[index].read_state_index()].secret, &blocks[index]);
             }
         });
+    }
+}
+
+/// Adds the lanes and the residual of the leaf with `blocks` to the buckets that `secret` selects.
+///
+/// A negated lane is complemented. Both parties thereby subtract 1 from the negation, which cancels.
+#[inline(always)]
+fn add_to_buckets<V: Vector>(
+    buckets: &mut GroupBuckets<V>,
+    PairTable(weights): &PairTable<{ EMBEDDING_BLOCKS + 1 }>,
+    secret: &RowSecret,
+    blocks: &[V; LEAF_BLOCKS],
+) {
+    // These factors move each of 4 consecutive bits to the top of one lane, from bit 28 and from bit 12.
+    const HIGH_FACTORS: Block = 1 << 96 | 2 << 64 | 4 << 32 | 8;
+    const FACTORS: [[Block; 2]; 2] = [[HIGH_FACTORS << 16, HIGH_FACTORS], [HIGH_FACTORS, HIGH_FACTORS << 16]];
+    const { assert!(SKEW_BLOCKS == 4 && EMBEDDING_TABLES == 3) };
+    let [first, second, third] = &mut buckets.embeddings;
+    let sums = [
+        &mut first[secret.get_embedding_bucket(0)],
+        &mut second[secret.get_embedding_bucket(1)],
+        &mut third[secret.get_embedding_bucket(2)],
+    ];
+    let mut residual = blocks[HEAD_BLOCK].and(V::splat(u32::MAX.into()));
+    unroll!(half in [0, 1] {
+        let (mut planes, mut signs) = ([V::zeroed(); 9], [V::zeroed(); 2]);
+        for plane in 0..planes.len() {
+            planes[plane] = blocks[HALF_BLOCKS[half][plane]];
+        }
+        for side in 0..2 {
+            signs[side] = V::splat_lane(secret.get_signs(side)).multiply_lanes(V::splat_pair(&FACTORS[half])).pin();
+        }
+        let pairs = join_half_leaf(planes).0;
+        unroll!(quarter in [3, 2, 1, 0] {
+            let [lower, upper] = pairs[quarter];
+            let lanes = [lower.add_integers::<4>(upper.multiply_lanes(V::splat_lane(-PAIR_RADIX as u32))), upper];
+            unroll!(side in [1, 0] {
+                let block = 8 * side + 4 * half + quarter;
+                residual = residual.add_integers::<4>(lanes[side].multiply_lanes(V::splat_pair(&weights[block]))).pin();
+                let lanes = lanes[side].xor(signs[side].shift_left(12 - 4 * quarter as u32).extend_signs()).pin();
+                for table in 0..EMBEDDING_TABLES {
+                    sums[table][block] = sums[table][block].add_integers::<4>(lanes);
+                }
+            });
+        });
+    });
+    let scalars = gather_scalars(blocks[HEAD_BLOCK], blocks[TAIL_BLOCK]);
+    let residual = residual.add_integers::<4>(scalars.multiply_lanes(V::splat_pair(&weights[EMBEDDING_BLOCKS])));
+    let signs = V::splat_lane(secret.get_signs(2)).multiply_lanes(V::splat(HIGH_FACTORS << 28));
+    let scalars = scalars.xor(signs.extend_signs());
+    for table in 0..SCALAR_TABLES {
+        let sums = &mut buckets.scalars[table][secret.get_scalar_bucket(table)];
+        *sums = [sums[0].add_integers::<4>(scalars), sums[1].add_integers::<4>(residual)];
     }
 }
 
@@ -159,7 +161,7 @@ impl<V: Vector> TileSource<V> for LeafChecker<'_, V> {
         while leaf_count > 1 && tile[leaf_count - 1].read_state_index() == tile[leaf_count - 2].read_state_index() {
             leaf_count -= 1;
         }
-        self.add_leaves(Some(&tile[..leaf_count]));
+        self.add_leaves(&tile[..leaf_count]);
         for index in leaf_count..TILE_LEAVES {
             self.tile_blocks[index] = self.tile_blocks[leaf_count - 1];
         }
@@ -182,77 +184,6 @@ impl<V: Vector> TileSource<V> for LeafChecker<'_, V> {
     #[inline(always)]
     fn get_version_2_mask(&self) -> V {
         self.source.get_version_2_mask()
-    }
-}
-
-/// Adds a result of [`join_half_leaf`] to the buckets and, with the second half, the leaf's other lanes and its residual.
-struct AddHalfLeaf<'a, V> {
-    buckets: &'a mut GroupBuckets<V>,
-    weights: &'a PairTable<{ EMBEDDING_BLOCKS + 1 }>,
-    leaf: &'a CheckedLeaf,
-    /// Those of the leaf's embedding, which the compiler would otherwise derive again after each store.
-    bucket_indices: [usize; EMBEDDING_TABLES],
-    half: usize,
-    pairs: [[V; 2]; 4],
-    /// The head block and the tail block.
-    ends: [V; 2],
-    /// Of the leaf's blocks so far.
-    residual: V,
-}
-
-impl<'a, V: Vector> AddHalfLeaf<'a, V> {
-    #[inline(always)]
-    fn start_leaf(&mut self, leaf: &'a CheckedLeaf) {
-        self.leaf = leaf;
-        for table in 0..EMBEDDING_TABLES {
-            self.bucket_indices[table] = leaf.secret.get_embedding_bucket(table);
-        }
-        for table in 0..SCALAR_TABLES {
-            let [scalars, residual] = &self.buckets.scalars[table][leaf.secret.get_scalar_bucket(table)];
-            V::prefetch(scalars);
-            V::prefetch(residual);
-        }
-    }
-
-    #[inline(always)]
-    fn run_all_parts(&mut self) {
-        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7, 8] { self.run_part(index) });
-    }
-
-    /// Adds the term of `lanes` to the residual, and returns them with their signs.
-    #[inline(always)]
-    fn weigh_block(&mut self, block: usize, lanes: V) -> V {
-        let term = lanes.multiply_lanes(V::splat_pair(&self.weights.0[block]));
-        self.residual = self.residual.add_integers::<4>(term).pin();
-        self.leaf.apply_signs(block, lanes).pin()
-    }
-}
-
-impl<V: Vector> SideTask for AddHalfLeaf<'_, V> {
-    #[inline(always)]
-    fn run_part(&mut self, index: usize) {
-        if index < 8 {
-            // The upper lanes come first, so that the product for the lower ones has time.
-            let (quarter, side) = (index / 2, 1 - index % 2);
-            let [lower, upper] = &mut self.pairs[quarter];
-            if side == 1 {
-                *lower = lower.add_integers::<4>(upper.multiply_lanes(V::splat_lane(-PAIR_RADIX as u32)));
-            }
-            let block = 8 * side + 4 * self.half + quarter;
-            let lanes = self.weigh_block(block, self.pairs[quarter][side]);
-            for table in 0..EMBEDDING_TABLES {
-                let sum = &mut self.buckets.embeddings[table][self.bucket_indices[table] % EMBEDDING_BUCKETS][block];
-                *sum = sum.add_integers::<4>(lanes);
-            }
-        } else if self.half == 1 {
-            let scalars = self.weigh_block(EMBEDDING_BLOCKS, gather_scalars(self.ends[0], self.ends[1]));
-            let residual = self.residual.add_integers::<4>(self.ends[0].and(V::splat(u32::MAX.into())));
-            for table in 0..SCALAR_TABLES {
-                let sums = &mut self.buckets.scalars[table][self.leaf.secret.get_scalar_bucket(table)];
-                *sums = [sums[0].add_integers::<4>(scalars), sums[1].add_integers::<4>(residual)];
-            }
-            self.residual = V::zeroed();
-        }
     }
 }
 

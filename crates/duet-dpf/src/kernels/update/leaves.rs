@@ -44,7 +44,7 @@ impl<V: Vector> TileSource<V> for Source<'_, V> {
         first_leaf: usize,
         blocks: [usize; BLOCKS],
     ) -> [V; OUTPUTS] {
-        self.expand_leaves(&tile.as_chunks::<LEAVES>().0[first_leaf / LEAVES], blocks, &mut ())
+        self.expand_leaves(&tile.as_chunks::<LEAVES>().0[first_leaf / LEAVES], blocks)
     }
 
     #[inline(always)]

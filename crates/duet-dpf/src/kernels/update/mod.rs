@@ -3,12 +3,13 @@
 mod buckets;
 mod checked_leaves;
 mod leaves;
+mod range_sums;
 mod totals;
 
-use self::buckets::{Activities, GroupBuckets};
-pub(crate) use self::buckets::{add_key_buckets, count_bucket_blocks};
+use self::buckets::Activities;
 use self::checked_leaves::LeafChecker;
 pub(crate) use self::checked_leaves::{CheckedLeaf, ChunkSecrets};
+pub(crate) use self::range_sums::{AddPendingLeaves, RangeSums};
 pub(crate) use self::totals::{Location, ReadTotals, convert_totals};
 use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
 use super::vector::run_step;
@@ -70,8 +71,7 @@ pub(crate) struct ChunkCheck<'a> {
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
     /// For each group, with `None` if it has no range check.
     pub(crate) secrets: Vec<Option<&'a ChunkSecrets>>,
-    /// [`count_bucket_blocks`] blocks for each group, unless none has a range check.
-    pub(crate) buckets: &'a mut [Block],
+    pub(crate) range_sums: &'a mut RangeSums,
     /// A buffer with a block for each leaf.
     pub(crate) activities: &'a mut [Block],
 }
@@ -90,16 +90,14 @@ impl Kernel for EvaluateChunk<'_> {
             let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(check.is_some()));
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
             let (mut range_check, mut leaf_activities) = (None, None);
-            if let Some(ChunkCheck { weights, leaf_sums, secrets, buckets, activities }) = &mut check {
+            if let Some(ChunkCheck { weights, leaf_sums, secrets, range_sums, activities }) = &mut check {
                 let entries = &subtree.levels[level];
                 let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
                 run_step!(V, expand_and_sum_leaves(&source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);
                 if let Some(secrets) = secrets[index] {
-                    let buckets = &mut bytemuck::cast_slice_mut::<_, GroupBuckets<V>>(
-                        &mut buckets[index * count_bucket_blocks(V::WIDTH)..][..count_bucket_blocks(V::WIDTH)],
-                    )[0];
-                    (range_check, leaf_activities) = (Some((secrets, buckets)), Some(Activities::new(activities)));
+                    range_check = Some((secrets, range_sums.get_group::<V>(index)));
+                    leaf_activities = Some(Activities::new(activities));
                 }
             }
             let mut has_added_checked_leaves = false;
@@ -110,8 +108,8 @@ impl Kernel for EvaluateChunk<'_> {
                 };
                 let totals = bytemuck::cast_slice_mut(totals);
                 match &mut range_check {
-                    Some((secrets, buckets)) if secrets.checked_leaves.len() == chunk.leaf_count => {
-                        let mut checker = LeafChecker::new(&source, buckets, &secrets.checked_leaves);
+                    Some((secrets, sums)) if secrets.checked_leaves.len() == chunk.leaf_count => {
+                        let mut checker = LeafChecker::new(source, sums.buckets, &secrets.checked_leaves);
                         leaves::add_leaves(&mut checker, chunk, totals, prefetcher, &mut leaf_activities);
                         has_added_checked_leaves = true;
                     }
@@ -122,10 +120,10 @@ impl Kernel for EvaluateChunk<'_> {
                     run_step!(V, activities.expand_leaves(&source, entries));
                 }
             }
-            if let Some(((secrets, buckets), activities)) = range_check.zip(leaf_activities) {
-                run_step!(V, buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
+            if let Some(((secrets, mut sums), activities)) = range_check.zip(leaf_activities) {
+                run_step!(V, sums.buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
                 if !has_added_checked_leaves {
-                    LeafChecker::new(&source, buckets, &secrets.checked_leaves).add_all_leaves();
+                    sums.defer_leaves(source, &secrets.checked_leaves);
                 }
             }
         }

@@ -1,0 +1,109 @@
+//! One thread's sums in the range check of a batch, and the checked leaves that it has not yet added to them.
+//!
+//! A chunk has too few checked leaves to repay loading the buckets and the wide payloads into the cache. So their states
+//! are collected over many chunks, and then expanded together.
+
+use super::buckets::{GroupBuckets, add_key_buckets, count_bucket_blocks};
+use super::checked_leaves::{CheckedLeaf, LeafChecker};
+use crate::huge_pages::MappedBlocks;
+use crate::kernels::tree::{GroupFormat, Source, WINDOW_VECTORS};
+use crate::kernels::{Kernel, Vector};
+use crate::prg::Block;
+use crate::range::BucketSums;
+
+/// The most pending leaves of a group. The buckets have about as many cache lines.
+const MAX_PENDING_LEAVES: usize = 1024;
+
+/// Reusable for batches of any size.
+#[derive(Default)]
+pub(crate) struct RangeSums {
+    /// For each group, its buckets and then the states of its pending leaves. A window follows the last.
+    memory: MappedBlocks,
+    /// For each group.
+    pending_leaves: Vec<Vec<CheckedLeaf>>,
+}
+
+impl RangeSums {
+    /// Starts a batch of `group_count` groups of `key_count` keys.
+    pub(crate) fn reset(&mut self, group_count: usize, key_count: usize) {
+        let group_blocks = count_group_blocks(key_count);
+        let memory = self.memory.reserve(group_count * group_blocks + WINDOW_VECTORS * key_count);
+        memory
+            .chunks_mut(group_blocks)
+            .take(group_count)
+            .for_each(|group| group[..count_bucket_blocks(key_count)].fill(0));
+        self.pending_leaves.resize_with(group_count, Vec::new);
+        self.pending_leaves.iter_mut().for_each(Vec::clear);
+    }
+
+    /// Adds the buckets of key `key` of group `index` to `sums`. [`AddPendingLeaves`] must have run.
+    pub(crate) fn add_key_buckets(&self, index: usize, key_count: usize, key: usize, sums: &mut BucketSums) {
+        add_key_buckets(&self.memory[index * count_group_blocks(key_count)..], key_count, key, sums);
+    }
+
+    #[inline(always)]
+    pub(super) fn get_group<V: Vector>(&mut self, index: usize) -> GroupSums<'_, V> {
+        let (buckets, states) =
+            self.memory[index * count_group_blocks(V::WIDTH)..].split_at_mut(count_bucket_blocks(V::WIDTH));
+        GroupSums {
+            buckets: &mut bytemuck::cast_slice_mut(buckets)[0],
+            states: bytemuck::cast_slice_mut(&mut states[..WINDOW_VECTORS * V::WIDTH]),
+            pending_leaves: &mut self.pending_leaves[index],
+        }
+    }
+}
+
+#[inline]
+fn count_group_blocks(key_count: usize) -> usize {
+    count_bucket_blocks(key_count) + MAX_PENDING_LEAVES * key_count
+}
+
+/// One group's part of the [`RangeSums`].
+pub(super) struct GroupSums<'a, V> {
+    pub(super) buckets: &'a mut GroupBuckets<V>,
+    /// A whole window, of which the first [`MAX_PENDING_LEAVES`] vectors belong to the group.
+    states: &'a mut [V],
+    pending_leaves: &'a mut Vec<CheckedLeaf>,
+}
+
+impl<V: Vector> GroupSums<'_, V> {
+    /// Copies the states of `leaves` from `source`, which is that of the group's leaves in a chunk.
+    #[inline(always)]
+    pub(super) fn defer_leaves(&mut self, source: Source<V>, leaves: &[CheckedLeaf]) {
+        for &(mut leaf) in leaves {
+            let index = self.pending_leaves.len();
+            (self.states[index], leaf.entry) = (source.read_state(&leaf.entry), leaf.entry.move_state(index));
+            self.pending_leaves.push(leaf);
+            if index + 1 == MAX_PENDING_LEAVES {
+                self.add_pending_leaves(source);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_pending_leaves(&mut self, source: Source<V>) {
+        LeafChecker::new(source.with_states(self.states), self.buckets, self.pending_leaves).add_all_leaves();
+        self.pending_leaves.clear();
+    }
+}
+
+/// Ends a batch.
+pub(crate) struct AddPendingLeaves<'a> {
+    pub(crate) format: &'a GroupFormat<'a>,
+    /// The results of [`PackKeys`](crate::kernels::PackKeys).
+    pub(crate) groups: &'a [Block],
+    pub(crate) sums: &'a mut RangeSums,
+}
+
+impl Kernel for AddPendingLeaves<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { format, groups, sums } = self;
+        for index in 0..sums.pending_leaves.len() {
+            let group = format.get_group::<V>(groups, index);
+            sums.get_group(index).add_pending_leaves(format.create_source(group, format.get_leaf_level(), group));
+        }
+    }
+}
