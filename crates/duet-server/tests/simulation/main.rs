@@ -88,6 +88,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("growth", 100),
     ("CatalogGrown answer", 100),
     ("subtraction pass", 24),
+    ("this worker's range changed", 24),
     ("Widened total", 24),
     ("Replicated total", 400),
     ("publication with noise", 400),

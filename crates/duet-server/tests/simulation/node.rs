@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::WorkerInfo;
+use duet_ledger::Policy;
 use duet_server::embedded::{EmbeddedCoordinator, EmbeddedWorker};
 use duet_server::{MemoryFault, MemoryFaults};
 use duet_transport::{Client, Role, Router};
@@ -220,7 +221,8 @@ async fn run_coordinator(
     server: Arc<OnceLock<Server>>,
 ) -> Result<()> {
     let (party, deployment) = (id.get_party(), topology.deployment.clone());
-    let (policy, secret) = (topology.policy.clone(), topology.secrets[party as usize].clone());
+    let policy = Policy { min_range_count: topology.min_range_counts[party as usize], ..topology.policy.clone() };
+    let secret = topology.secrets[party as usize].clone();
     let (coordinator, router) =
         EmbeddedCoordinator::start(party, deployment, policy, secret, group, client, COMPACTION_THRESHOLD_BYTES)
             .await?;

@@ -64,10 +64,14 @@ impl World {
         if status.workers.len() != self.topology.list_nodes(party, Role::Worker).len() {
             return Some(format!("the {party:?} has only {} workers", status.workers.len()));
         }
-        // A worker may keep a batch of the open round until it has enough for a pass.
-        let queued_count: u32 = status.workers.iter().map(|worker| worker.queued_upload_count).sum();
+        // A worker may keep a batch of the open round until it has enough for a pass. Each range has every batch.
+        let count_queued = |range| {
+            let workers = status.workers.iter().filter(|worker| worker.range == range);
+            workers.map(|worker| worker.queued_upload_count).sum::<u32>()
+        };
+        let queued_count = status.workers.iter().map(|worker| count_queued(worker.range)).max().unwrap_or(0);
         if queued_count > status.open_upload_count {
-            return Some(format!("the {party:?} counts {queued_count} queued uploads"));
+            return Some(format!("the {party:?} counts {queued_count} queued uploads in one range"));
         }
         // A cordon for wrong results lasts an hour.
         let mut workers = status.workers.iter().filter(|worker| worker.state.get_fault() != Some(Fault::WrongResult));

@@ -66,6 +66,8 @@ pub struct Options {
     pub shares_damaged_copies: bool,
     pub lacks_memory_for_wide_rows: bool,
     pub min_workers_for_roles: usize,
+    /// For each operator. With more than one, the catalog has sections of 1,024 rows.
+    pub range_counts: [u16; 2],
     /// Returns the changes that both administrators approve, given the deployment's parameters.
     pub plan_changes: fn(&Parameters) -> Vec<PlannedChange>,
 }
@@ -85,6 +87,7 @@ impl Default for Options {
             shares_damaged_copies: false,
             lacks_memory_for_wide_rows: false,
             min_workers_for_roles: Policy::new(1).min_workers_for_roles,
+            range_counts: [1; 2],
             plan_changes: |_| Vec::new(),
         }
     }
@@ -249,6 +252,7 @@ fn create_topology(options: &Options) -> Topology {
     let drawn = Topology::draw();
     let mut parameters = Parameters::new(options.catalog_rows, 1, 1000);
     parameters.learning.rule = Rule::AppSupplied;
+    parameters.options.section_rows = (options.range_counts != [1; 2]).then_some(1024);
     if options.has_noise {
         parameters.learning.noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 100 });
         parameters.learning.unit = 64;
@@ -273,6 +277,7 @@ fn create_topology(options: &Options) -> Topology {
             min_workers_for_roles: options.min_workers_for_roles,
             ..Policy::new(options.round_size)
         },
+        min_range_counts: options.range_counts,
         changes: (options.plan_changes)(&parameters),
         nodes: PARTIES.into_iter().flat_map(create_nodes).collect(),
         coordinator_count: COORDINATOR_COUNT,

@@ -7,7 +7,9 @@ use duet_ledger::{Policy, RetentionPolicy};
 use duet_model::{NoiseSettings, Rule};
 use duet_protocol::{Deployment, OperatorSecret, ParameterOptions, Parameters, Party, Profile, Secret, SigningKey};
 use duet_transport::Role;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::changes::{PlannedChange, draw_changes};
 
@@ -55,6 +57,8 @@ impl fmt::Debug for NodeId {
 pub struct Topology {
     pub deployment: Deployment,
     pub policy: Policy,
+    /// Replaces that of `policy` for each operator.
+    pub min_range_counts: [u16; 2],
     pub changes: Vec<PlannedChange>,
     pub secrets: [OperatorSecret; 2],
     pub token_issuers: [SigningKey; 2],
@@ -91,6 +95,15 @@ impl Topology {
             // The time to build an index grows with the square of a small catalog.
             (parameters.learning.rule, parameters.catalog_rows) = (Rule::Ranking, 1100);
         }
+        // A third of the runs have 2 or 3 sections, and each operator then has its own number of ranges.
+        let mut range_rng = StdRng::seed_from_u64(parameters.seed);
+        if range_rng.random_ratio(1, 3) {
+            let is_costly = parameters.catalog_rows == 1100;
+            parameters.catalog_rows = if is_costly { 2048 } else { parameters.catalog_rows + 1024 };
+            parameters.options.section_rows = Some(1024);
+        }
+        // The sections and the active workers limit that number, so growths and faults change it in the middle of a round.
+        let min_range_counts = PARTIES.map(|_| range_rng.random_range(1..=3));
         // Only a crowd fills segments and passes, and has rounds that are larger than the uploads in flight.
         let is_crowded = rand::random_bool(0.08);
         let (phone_count, round_size) = match is_crowded {
@@ -129,6 +142,7 @@ impl Topology {
         Self {
             deployment,
             policy,
+            min_range_counts,
             changes: draw_changes(&parameters),
             secrets,
             token_issuers,

@@ -51,10 +51,11 @@ impl World {
     pub fn draw(topology: Topology, directory: &Path) -> Self {
         let topology = Arc::new(topology);
         print_line(format_args!(
-            "{:?}\n{:?}\n{:?}",
+            "{:?}\n{:?}\n{:?}\nmin_range_counts={:?}",
             topology.nodes,
             topology.deployment.get_parameters(),
-            topology.policy
+            topology.policy,
+            topology.min_range_counts
         ));
         let checkers = Arc::new(Mutex::new(Checkers::new(&topology)));
         let ids = topology.nodes.iter().copied().chain(PARTIES.map(|party| NodeId::new(party, Role::Admin, 0)));
