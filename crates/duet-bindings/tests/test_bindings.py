@@ -118,7 +118,7 @@ def test_cache_serves_recommendations_during_a_session(cluster: Cluster, tmp_pat
         assert len(rows) == 10 and not {rating.row for rating in RATINGS} & set(rows)
         assert phone.recommend_tracks(5, set(rows[:5]), RATINGS)[0].row in rows[5:]
         assert rows[1] not in [track.row for track in phone.find_similar_tracks(rows[0], 1000, [rows[1]])]
-        for excluded_row in (-1, 1000):
+        for excluded_row in (-1, 2**26):
             with pytest.raises(InvalidArgumentError):
                 phone.recommend_tracks(10, [excluded_row], RATINGS)
         assert session.cancel()
