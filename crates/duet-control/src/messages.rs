@@ -72,7 +72,7 @@ pub struct WorkerLoad {
     pub storing_upload_count: u32,
     /// Leader: see [`Pacer::get_refusal_delay`](crate::Pacer::get_refusal_delay).
     pub refusal_delay_ms: u32,
-    /// The share of the processor time available to the worker that it has used in the last second.
+    /// The share of the worker's cores that it could not have used in addition in the last second.
     pub utilization_percent: u8,
     /// The newest version of which the worker has in memory what its role needs.
     pub loaded_version: Option<Version>,

@@ -11,7 +11,7 @@ use duet_protocol::Party;
 use super::membership::Worker;
 use crate::{Member, WorkerId, WorkerRole};
 
-/// Utilizations are averaged over this long, which is about one round at full speed.
+/// Each adjustment uses the median utilizations of this long, which the burst of a publication does not move.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
 /// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
 const MIN_ROLE_SHARE: f64 = 0.2;
@@ -19,6 +19,8 @@ const MIN_ROLE_SHARE: f64 = 0.2;
 pub(super) const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
 /// A smaller difference between two utilizations is noise.
 const UTILIZATION_TOLERANCE: f64 = 0.04;
+/// Roles change only for this factor of throughput, because a worker that changes its role pays for both in that round.
+const MIN_THROUGHPUT_GAIN: f64 = 1.02;
 /// A worker whose refused phones wait this long counts as fully loaded even if it is idle.
 const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
@@ -33,12 +35,12 @@ pub(super) struct RoleBalancer {
     serving_share: Option<f64>,
 }
 
-/// Averages the workers' utilizations between two adjustments.
+/// Collects the workers' utilizations between two adjustments.
 #[derive(Default)]
 pub(super) struct UtilizationSampler {
     adjustment_time: Duration,
-    /// The sum and the number of each worker's utilizations since the last adjustment.
-    samples: BTreeMap<WorkerId, (f64, u32)>,
+    /// Each worker's utilizations in percent since the last adjustment.
+    samples: BTreeMap<WorkerId, Vec<u8>>,
 }
 
 /// Returns the share of an operator's processor time that serving takes, as measured on one-core machines.
@@ -71,7 +73,7 @@ impl RoleBalancer {
         let actual_share = (serving_count.min(evaluating_count) > 0)
             .then(|| serving_count as f64 / (serving_count + evaluating_count) as f64);
         adjust_weights(workers, utilizations);
-        let adjusted_share = actual_share.and_then(|share| adjust_share(share, workers, utilizations));
+        let adjusted_share = adjust_share([serving_count, evaluating_count], workers, utilizations);
         let share = adjusted_share.or(self.serving_share).or(actual_share).unwrap_or(initial_share);
         let share = *self.serving_share.insert(share.clamp(MIN_ROLE_SHARE, 1.0 - MIN_ROLE_SHARE));
         let serving_target = ((share * active_count as f64).round() as usize).clamp(1, active_count - 1);
@@ -91,15 +93,14 @@ impl UtilizationSampler {
         Self { adjustment_time: now, samples: BTreeMap::new() }
     }
 
-    /// Records the active workers' last reports. Returns their means if an adjustment is due, and otherwise nothing.
+    /// Records the active workers' last reports. Returns their medians if an adjustment is due, and otherwise nothing.
     pub(super) fn sample_utilizations(
         &mut self,
         now: Duration,
         workers: &BTreeMap<WorkerId, Worker>,
     ) -> BTreeMap<WorkerId, f64> {
         for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active()) {
-            let (sum, count) = self.samples.entry(id).or_default();
-            (*sum, *count) = (*sum + f64::from(worker.load.utilization_percent) / 100.0, *count + 1);
+            self.samples.entry(id).or_default().push(worker.load.utilization_percent);
         }
         if now < self.adjustment_time + ADJUSTMENT_INTERVAL {
             return BTreeMap::new();
@@ -107,7 +108,11 @@ impl UtilizationSampler {
         self.adjustment_time = now;
         let samples = std::mem::take(&mut self.samples).into_iter();
         let current = samples.filter(|(id, _)| workers.get(id).is_some_and(Worker::is_active));
-        current.map(|(id, (sum, count))| (id, sum / f64::from(count))).collect()
+        let find_median = |mut percents: Vec<u8>| {
+            percents.sort_unstable();
+            f64::from(percents[percents.len() / 2]) / 100.0
+        };
+        current.map(|(id, percents)| (id, find_median(percents))).collect()
     }
 }
 
@@ -125,13 +130,23 @@ fn average_utilization(
     (!values.is_empty()).then(|| values.iter().copied().sum::<f64>() / values.len() as f64)
 }
 
-/// Returns a serving share halfway to that at which both roles would be equally busy, if they clearly are not at `share`.
-/// A whole step would follow each publication's burst, and a worker that changes its role pays for both in that round.
-fn adjust_share(share: f64, workers: &RangeWorkers, utilizations: &BTreeMap<WorkerId, f64>) -> Option<f64> {
+/// Returns the serving share with the highest throughput, if that clearly exceeds the throughput of the current counts.
+fn adjust_share(
+    [serving_count, evaluating_count]: [usize; 2],
+    workers: &RangeWorkers,
+    utilizations: &BTreeMap<WorkerId, f64>,
+) -> Option<f64> {
     let serving = average_utilization(workers, utilizations, WorkerRole::Serving)?;
     let evaluating = average_utilization(workers, utilizations, WorkerRole::Evaluating)?;
-    (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION && (serving - evaluating).abs() > UTILIZATION_TOLERANCE)
-        .then(|| share.midpoint(share * serving / (share * serving + (1.0 - share) * evaluating)))
+    let total_count = serving_count + evaluating_count;
+    // The utilization that the busier role would have at the current load.
+    let predict_peak = |count: &usize| {
+        let serving = serving * serving_count as f64 / *count as f64;
+        serving.max(evaluating * evaluating_count as f64 / (total_count - count) as f64)
+    };
+    let best_count = (1..total_count).min_by(|left, right| predict_peak(left).total_cmp(&predict_peak(right)))?;
+    (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION.max(MIN_THROUGHPUT_GAIN * predict_peak(&best_count)))
+        .then(|| best_count as f64 / total_count as f64)
 }
 
 /// Sends more phones to the serving workers that are less loaded than their mean, and fewer to the others.

@@ -58,22 +58,39 @@ fn one_lost_worker_changes_no_role_and_a_lost_role_is_filled_again() {
     assert!(list_workers(&harness, WorkerRole::Evaluating).len() >= harness.workers.len() / 8);
 }
 
+/// Spreads the work of each role, in percent of a worker, over its workers for `duration_ms`. Returns the serving count.
+fn run_with_load(harness: &mut Harness, percents: [usize; 2], duration_ms: u64) -> usize {
+    for _ in 0..duration_ms / 500 {
+        for (role, percent) in [WorkerRole::Serving, WorkerRole::Evaluating].into_iter().zip(percents) {
+            let numbers = list_workers(harness, role);
+            for number in &numbers {
+                harness.workers.get_mut(number).unwrap().load.utilization_percent =
+                    (percent / numbers.len()).min(100) as u8;
+            }
+        }
+        harness.run_for(500);
+    }
+    list_workers(harness, WorkerRole::Serving).len()
+}
+
 #[test]
 fn the_roles_converge_to_equal_utilization() {
     // Serving takes 9 cores and evaluating 27, so 10 of the 40 workers should serve.
     let mut harness = start_workers(0, 40, |_, _| {});
     harness.run_for(SETTLING_MS);
-    for _ in 0..8 {
-        for (role, core_percent) in [(WorkerRole::Serving, 900), (WorkerRole::Evaluating, 2700)] {
-            let numbers = list_workers(&harness, role);
-            for number in &numbers {
-                harness.workers.get_mut(number).unwrap().load.utilization_percent =
-                    (core_percent / numbers.len()).min(100) as u8;
-            }
-        }
-        harness.run_for(ADJUSTMENT_MS);
+    assert_eq!(run_with_load(&mut harness, [900, 2700], 8 * ADJUSTMENT_MS), 10);
+}
+
+#[test]
+fn the_roles_follow_a_lasting_change_of_one_worker_and_ignore_publications() {
+    let mut harness = start_workers(0, 33, |_, _| {});
+    harness.run_for(SETTLING_MS);
+    assert_eq!(run_with_load(&mut harness, [990, 1980], 4 * ADJUSTMENT_MS), 11);
+    assert_eq!(run_with_load(&mut harness, [1045, 1830], 2 * ADJUSTMENT_MS), 12);
+    for _ in 0..5 {
+        assert_eq!(run_with_load(&mut harness, [700, 2100], 4000), 12);
+        assert_eq!(run_with_load(&mut harness, [1045, 1830], 20_000), 12);
     }
-    assert_eq!(list_workers(&harness, WorkerRole::Serving).len(), 10);
 }
 
 #[test]

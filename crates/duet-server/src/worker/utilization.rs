@@ -1,4 +1,4 @@
-//! Measures how much of the processor time that this worker could get it uses.
+//! Measures how little processor time this worker has to spare.
 
 use std::time::{Duration, Instant};
 
@@ -64,10 +64,10 @@ fn count_idle_cores<'a>(usages: impl Iterator<Item = (&'a str, f32)>, is_allowed
     allowed.map(|(_, percent)| 1.0 - f64::from(percent) / 100.0).sum()
 }
 
-/// Time that other processes use, such as a network overlay, is not available, and so does not count.
+/// Time that the kernel, a network overlay or the hypervisor takes counts as used, because it grows with the worker's load.
 fn compute_percent(used_cores: f64, idle_cores: f64, max_cores: f64) -> u8 {
-    let available_cores = (used_cores + idle_cores).min(max_cores);
-    (100.0 * used_cores / available_cores).round().min(100.0) as u8
+    let spare_cores = idle_cores.min(max_cores - used_cores);
+    (100.0 * (1.0 - spare_cores / max_cores)).round().min(100.0) as u8
 }
 
 #[cfg(test)]
@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn utilization_is_relative_to_the_idle_cores_and_to_the_core_limit() {
         assert_eq!(compute_percent(0.6, 0.0, 1.0), 100);
-        assert_eq!(compute_percent(0.6, 0.2, 1.0), 75);
+        assert_eq!(compute_percent(1.8, 0.4, 4.0), 90);
         assert_eq!(compute_percent(1.0, 30.0, 4.0), 25);
         assert_eq!(compute_percent(4.5, 20.0, 4.0), 100);
         assert_eq!(compute_percent(0.1, 20.0, 0.1), 100);
