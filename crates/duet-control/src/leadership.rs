@@ -4,7 +4,7 @@
 //! others. An [`Impairment`] is a shortfall against the best of them, so a fault that all share is none. Leadership moves
 //! only to a coordinator with fewer impairments, and moving it changes no measurement, so it cannot move in a circle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +17,7 @@ use crate::TIMING;
 const MIN_WORKER_SHARE: f64 = 0.75;
 /// A late write or a stall is an impairment if another coordinator's is this many times shorter.
 const MIN_SLOWDOWN: u32 = 4;
-/// Each handover for [`Impairment::WorkersUnreachable`] doubles the delay of a coordinator's further ones for this long.
+/// For this long after a handover for [`Impairment::WorkersUnreachable`], a coordinator's next one outwaits any registration.
 const BACKOFF_PERIOD: Duration = Duration::from_secs(60);
 
 /// How well one coordinator could serve as the primary.
@@ -82,6 +82,28 @@ pub fn compute_check_in_interval(worker_count: usize) -> Duration {
     TIMING.check_in_interval.max(TIMING.check_in_spacing * worker_count as u32)
 }
 
+/// Decides whether a worker's check-ins with one coordinator are padded to a full packet.
+///
+/// They are while the worker lacks a session, and then until one is answered. A coordinator that drops such packets would
+/// otherwise seem to reach the worker as soon as it has handed over.
+#[derive(Clone, Copy, Default)]
+pub struct CheckInPadding {
+    is_padded: bool,
+}
+
+impl CheckInPadding {
+    /// Returns whether the next check-in is padded.
+    pub fn start_check_in(&mut self, lacks_session: bool) -> bool {
+        self.is_padded |= lacks_session;
+        self.is_padded
+    }
+
+    /// Records whether that check-in was answered.
+    pub fn end_check_in(&mut self, is_answered: bool) {
+        self.is_padded &= !is_answered;
+    }
+}
+
 /// One coordinator's view of its own fitness and that of the others.
 pub struct Leadership {
     party: Party,
@@ -89,8 +111,10 @@ pub struct Leadership {
     copy_count: usize,
     /// When each worker last checked in, and its condition then.
     workers: BTreeMap<String, (Duration, WorkerCondition)>,
-    /// When this coordinator handed over for [`Impairment::WorkersUnreachable`] within the last [`BACKOFF_PERIOD`].
-    handover_times: Vec<Duration>,
+    /// When this coordinator last handed over for [`Impairment::WorkersUnreachable`].
+    handover_time: Option<Duration>,
+    /// The workers that have registered since this coordinator became the primary.
+    registered_workers: BTreeSet<String>,
     peer_time: Option<Duration>,
     peer_operator_time: Option<Duration>,
     /// When any node was last heard.
@@ -109,7 +133,8 @@ impl Leadership {
             address,
             copy_count,
             workers: BTreeMap::new(),
-            handover_times: Vec::new(),
+            handover_time: None,
+            registered_workers: BTreeSet::new(),
             peer_time: None,
             peer_operator_time: None,
             contact_time: Duration::ZERO,
@@ -122,6 +147,13 @@ impl Leadership {
     pub fn handle_worker_contact(&mut self, now: Duration, address: String, condition: WorkerCondition) {
         self.workers.insert(address, (now, condition));
         self.contact_time = now;
+    }
+
+    /// Records that the worker at `address` has registered. A primary that still gains workers does not hand over for lacking them.
+    pub fn handle_registration(&mut self, address: String) {
+        if self.registered_workers.insert(address) {
+            self.cause_since.take_if(|(cause, _)| *cause == Impairment::WorkersUnreachable);
+        }
     }
 
     /// Records that the link to a coordinator of the other operator works in both directions.
@@ -145,7 +177,7 @@ impl Leadership {
         let lifetime = TIMING.fitness_window.max(2 * compute_check_in_interval(self.workers.len()));
         self.workers.retain(|_, (time, _)| now < *time + lifetime);
         self.coordinators.retain(|_, (time, _)| *time > window_start);
-        self.handover_times.retain(|time| now < *time + BACKOFF_PERIOD);
+        self.handover_time.take_if(|time| now >= *time + BACKOFF_PERIOD);
         let usable = self.workers.values().map(|(_, condition)| condition).filter(|condition| condition.is_usable);
         let fitness = Fitness {
             is_eligible,
@@ -174,6 +206,7 @@ impl Leadership {
     /// Returns the handover that is due. Call it after each tick.
     pub fn poll_handover(&mut self, now: Duration, is_primary: bool) -> Option<Handover> {
         let earlier = self.cause_since.take();
+        self.registered_workers.retain(|_| is_primary);
         let handover = self.find_handover(now).filter(|_| is_primary)?;
         let since = earlier.filter(|(cause, _)| *cause == handover.cause).map_or(now, |(_, time)| time);
         // Each handover makes all workers register again, which can keep the next primary from answering check-ins.
@@ -183,13 +216,13 @@ impl Leadership {
             (Impairment::Isolated, _) => TIMING.fitness_interval,
             // If both ends of the link moved, they could meet another broken link, and then move back.
             (Impairment::PeerUnreachable, Party::Helper) => TIMING.helper_handover_delay,
-            (Impairment::WorkersUnreachable, _) => {
-                (TIMING.handover_delay + registration_delay) * (1 << self.handover_times.len())
-            }
+            (Impairment::WorkersUnreachable, _) if self.handover_time.is_some() => TIMING.session_call_timeout,
+            (Impairment::WorkersUnreachable, _) => TIMING.handover_delay + registration_delay,
             _ => TIMING.handover_delay,
         };
         if now >= since + delay {
-            self.handover_times.extend((handover.cause == Impairment::WorkersUnreachable).then_some(now));
+            self.handover_time =
+                (handover.cause == Impairment::WorkersUnreachable).then_some(now).or(self.handover_time);
             return Some(handover);
         }
         self.cause_since = Some((handover.cause, since));

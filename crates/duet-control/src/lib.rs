@@ -43,7 +43,9 @@ pub use health::{
     Candidate, CordonPeriod, FailureDetector, Fault, LinkReport, LinkState, LinkTable, Route, RouteSelector,
 };
 pub use key_schedule::{KeySchedule, KeyWindow, MAX_EPOCH_LEAD};
-pub use leadership::{Fitness, Handover, Impairment, Leadership, WorkerCondition, compute_check_in_interval};
+pub use leadership::{
+    CheckInPadding, Fitness, Handover, Impairment, Leadership, WorkerCondition, compute_check_in_interval,
+};
 pub use ledger_record::LedgerRecord;
 pub use messages::{
     Admission, BaseShard, EndpointState, Event, GrowthInputs, ModelLocations, Registration, RoundStatus, Session,

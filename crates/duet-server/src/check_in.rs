@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use duet_control::{ClockEstimate, TIMING, WorkerCondition, compute_check_in_interval};
+use duet_control::{CheckInPadding, ClockEstimate, TIMING, WorkerCondition, compute_check_in_interval};
 use duet_transport::{Client, Padding, Side};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -78,9 +78,11 @@ pub(crate) async fn run_check_ins(
 ) -> Result<()> {
     let (client, address, clock) = (&client, &address, &clock);
     let mut were_answered = vec![false; coordinators.len()];
+    let mut paddings = vec![CheckInPadding::default(); coordinators.len()];
     loop {
-        let (condition, is_padded) = (get_condition(), lacks_session());
-        let check_in = |(coordinator, was_answered)| async move {
+        let (condition, lacks_session) = (get_condition(), lacks_session());
+        let are_padded = Vec::from_iter(paddings.iter_mut().map(|padding| padding.start_check_in(lacks_session)));
+        let check_in = |((coordinator, was_answered), is_padded)| async move {
             let unix_time_ms = read_system_clock().as_millis() as u64;
             let request = CheckIn {
                 address: address.clone(),
@@ -92,9 +94,10 @@ pub(crate) async fn run_check_ins(
             let result = client.call(Side::Own, coordinator, request, TIMING.check_in_timeout).await;
             result.map(|(unix_time_ms, _)| clock.record_reading(coordinator, unix_time_ms)).is_ok()
         };
-        let calls = join_all(coordinators.iter().map(String::as_str).zip(were_answered).map(check_in));
+        let calls = join_all(coordinators.iter().map(String::as_str).zip(were_answered).zip(are_padded).map(check_in));
         let interval = compute_check_in_interval(count_workers());
         (were_answered, ()) = tokio::join!(calls, sleep(interval.mul_f64(rand::random_range(0.5..1.5))));
+        paddings.iter_mut().zip(&were_answered).for_each(|(padding, is_answered)| padding.end_check_in(*is_answered));
         // In a large operator a failure would be reported long after the coordinator has recovered.
         if interval > TIMING.fitness_window {
             were_answered.fill(true);

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use duet_control::{Fitness, Impairment, Leadership, TIMING, WorkerCondition, compute_check_in_interval};
+use duet_control::{
+    CheckInPadding, Fitness, Impairment, Leadership, TIMING, WorkerCondition, compute_check_in_interval,
+};
 use duet_protocol::Party;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -246,8 +248,8 @@ fn list_repeated_handover_times() -> Vec<Duration> {
 }
 
 #[test]
-fn each_further_handover_for_workers_waits_twice_as_long() {
-    assert_eq!(Vec::from_iter(list_repeated_handover_times().iter().map(Duration::as_secs)), [1, 3, 7, 15, 31]);
+fn only_the_first_handover_for_workers_is_quick() {
+    assert_eq!(Vec::from_iter(list_repeated_handover_times().iter().map(Duration::as_secs)), [1, 11, 21, 31, 41, 51]);
 }
 
 /// A check-in that a worker attempts at each tick, with each of two coordinators.
@@ -259,10 +261,20 @@ struct CheckIn {
 }
 
 /// Returns the seconds of all handovers in 30 s. Coordinator 0 is the first primary, and 1 has `follower_latency`.
-fn list_handover_seconds(follower_latency: Duration, is_answered: impl Fn(CheckIn) -> bool) -> Vec<u64> {
+fn list_handover_seconds(follower_latency: Duration, is_answered: impl FnMut(CheckIn) -> bool) -> Vec<u64> {
+    list_handover_seconds_with_registrations(follower_latency, |_| None, is_answered)
+}
+
+/// `find_registration` returns the worker that registers with the primary at a time.
+fn list_handover_seconds_with_registrations(
+    follower_latency: Duration,
+    find_registration: impl Fn(Duration) -> Option<u64>,
+    mut is_answered: impl FnMut(CheckIn) -> bool,
+) -> Vec<u64> {
     let mut views = [0, 1].map(|index| Leadership::new(Party::Leader, index.to_string(), COPY_COUNT));
     let (mut primary_index, mut handover_seconds) = (0, Vec::new());
     for time in (1..300).map(|tick| TIMING.tick_interval * tick) {
+        find_registration(time).into_iter().for_each(|id| views[primary_index].handle_registration(id.to_string()));
         for (coordinator_index, write_latency) in [Duration::ZERO, follower_latency].into_iter().enumerate() {
             let other_index = 1 - coordinator_index;
             let (other_fitness, view) = (views[other_index].get_fitness(), &mut views[coordinator_index]);
@@ -307,9 +319,14 @@ fn blocked_check_ins_cause_no_handover_to_a_follower_with_a_slow_disk() {
 /// `blocked_at_follower`. A worker that the primary blocks has no session, so its check-ins are padded.
 fn list_handover_seconds_with_padding(blocked_at_follower: Range<usize>) -> Vec<u64> {
     let blocked_workers = [0..WORKER_COUNT / 2, blocked_at_follower];
+    let mut paddings = [[CheckInPadding::default(); 2]; WORKER_COUNT];
     list_handover_seconds(Duration::ZERO, |check_in| {
         let is_blocked_at = |index: usize| blocked_workers[index].contains(&check_in.worker_index);
-        !(is_blocked_at(check_in.primary_index) && is_blocked_at(check_in.coordinator_index))
+        let padding = &mut paddings[check_in.worker_index][check_in.coordinator_index];
+        let is_padded = padding.start_check_in(is_blocked_at(check_in.primary_index));
+        let is_answered = !(is_padded && is_blocked_at(check_in.coordinator_index));
+        padding.end_check_in(is_answered);
+        is_answered
     })
 }
 
@@ -347,35 +364,32 @@ fn the_primary_of_a_large_operator_hands_over_if_it_lacks_a_needed_worker() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// The padded check-ins to a busy primary time out. Each worker's are answered once it has registered.
+#[test]
+fn a_primary_stays_while_one_worker_registers_each_second() {
+    let find_registration = |time: Duration| (time.subsec_nanos() == 0).then(|| time.as_secs() - 1);
+    let seconds = list_handover_seconds_with_registrations(Duration::ZERO, find_registration, |check_in| {
+        check_in.coordinator_index == 1 || check_in.time.as_secs() > check_in.worker_index as u64
+    });
+    assert!(seconds.is_empty(), "handovers while workers register, at seconds {seconds:?}");
+}
 
-    /// The padded check-ins to a busy primary time out. Each worker's are answered once it has registered.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "handovers while workers register")]
-    fn a_primary_stays_while_one_worker_registers_each_second() {
-        let seconds = list_handover_seconds(Duration::ZERO, |check_in| {
-            check_in.coordinator_index == 1 || check_in.time.as_secs() > check_in.worker_index as u64
-        });
-        assert!(seconds.is_empty(), "handovers while workers register, at seconds {seconds:?}");
-    }
+#[test]
+fn a_worker_that_registers_repeatedly_keeps_no_primary_that_lacks_the_others() {
+    let is_answered = |check_in: CheckIn| check_in.coordinator_index == 1 || check_in.worker_index == 0;
+    assert_eq!(list_handover_seconds_with_registrations(Duration::ZERO, |_| Some(0), is_answered), [1]);
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the handover was reversed")]
-    fn blocked_registrations_cause_no_handover_that_is_reversed() {
-        let seconds = list_handover_seconds_with_padding(WORKER_COUNT / 2..WORKER_COUNT);
-        assert!(seconds.len() <= 1, "the handover was reversed: handovers at seconds {seconds:?}");
-    }
+#[test]
+fn blocked_registrations_cause_no_handover_that_is_reversed() {
+    let seconds = list_handover_seconds_with_padding(WORKER_COUNT / 2..WORKER_COUNT);
+    assert!(seconds.len() <= 1, "the handover was reversed: handovers at seconds {seconds:?}");
+}
 
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "is below session_call_timeout")]
-    fn a_repeated_handover_for_blocked_registrations_waits_for_their_timeout() {
-        for times in list_repeated_handover_times().windows(2) {
-            let delay = times[1] - times[0];
-            assert!(delay >= TIMING.session_call_timeout, "the delay of {delay:?} is below session_call_timeout");
-        }
+#[test]
+fn a_repeated_handover_for_blocked_registrations_waits_for_their_timeout() {
+    for times in list_repeated_handover_times().windows(2) {
+        let delay = times[1] - times[0];
+        assert!(delay >= TIMING.session_call_timeout, "the delay of {delay:?} is below session_call_timeout");
     }
 }

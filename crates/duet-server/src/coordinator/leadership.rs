@@ -100,6 +100,10 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         self.leadership.lock().list_impairments()
     }
 
+    pub(super) fn handle_registration(&self, address: String) {
+        self.leadership.lock().handle_registration(address);
+    }
+
     fn handle_check_in(
         &self,
         CheckIn { address, unix_time_ms, was_answered, condition, padding }: CheckIn,

@@ -66,6 +66,7 @@ impl PrimaryState {
         if admission.is_ok() {
             self.acks.record_registration(&self.scheduler.lock());
             tracing::info!(address, "a worker registered");
+            coordinator.leadership.handle_registration(address);
         }
         Ok(admission.map(|admission| (admission, secrets)))
     }
