@@ -26,6 +26,12 @@ const RESERVE_STRIDE: u64 = 3;
 /// an upload in about this time at 2,000,000 rows.
 const MAX_REFUSAL_INTERVAL: Duration = Duration::from_millis(40);
 
+/// The virtual queue of refused fetches is at most this long when they begin, because a worker that has been idle has not yet
+/// measured its throughput.
+const FIRST_REFUSAL_QUEUE_TIME: Duration = Duration::from_secs(3);
+/// That limit grows by this much in each second, as the queue does at five times the capacity.
+const REFUSAL_QUEUE_GROWTH: u32 = 4;
+
 /// `target_interval` is this worker's share of the target rate, as the time between two uploads. Zero means no target.
 #[derive(Default)]
 pub struct Pacer {
@@ -35,6 +41,8 @@ pub struct Pacer {
     deferred_sessions: VirtualQueue,
     deferral_count: u64,
     refused_fetches: VirtualQueue,
+    /// When `refused_fetches` was last empty.
+    overload_start_time: Duration,
 }
 
 impl Pacer {
@@ -49,7 +57,7 @@ impl Pacer {
     /// Returns the advice for a phone that is about to start a session.
     pub fn advise_phone(&mut self, now: Duration, target_interval: Duration) -> Pacing {
         if !target_interval.is_zero() && (self.uploads.is_ahead(now) || self.starts.is_ahead(now)) {
-            let mut window = self.deferred_sessions.add_phone(now, target_interval);
+            let mut window = self.deferred_sessions.add_phone(now, target_interval, MAX_QUEUE_TIME);
             self.deferral_count += 1;
             if self.deferral_count.is_multiple_of(RESERVE_STRIDE) && window.width_seconds > RESERVE.width_seconds {
                 window = RESERVE;
@@ -62,7 +70,11 @@ impl Pacer {
 
     /// Returns the window for a phone whose fetch is refused by a worker that can answer one in each `fetch_interval`.
     pub fn refuse_fetch(&mut self, now: Duration, fetch_interval: Duration) -> Window {
-        self.refused_fetches.add_phone(now, fetch_interval.min(MAX_REFUSAL_INTERVAL))
+        if self.get_refusal_delay(now).is_zero() {
+            self.overload_start_time = now;
+        }
+        let max_length = FIRST_REFUSAL_QUEUE_TIME + REFUSAL_QUEUE_GROWTH * now.saturating_sub(self.overload_start_time);
+        self.refused_fetches.add_phone(now, fetch_interval.min(MAX_REFUSAL_INTERVAL), max_length.min(MAX_QUEUE_TIME))
     }
 
     /// Returns the time that this worker needs for the phones whose fetches it has refused.
@@ -97,8 +109,8 @@ struct VirtualQueue {
 impl VirtualQueue {
     /// Returns the window from half of the queue's length to 1.5 times it. Such windows overlap to an even density of
     /// ln 3, or 1.1, phones in each `interval`.
-    fn add_phone(&mut self, now: Duration, interval: Duration) -> Window {
-        let length = MAX_QUEUE_TIME.min(self.drained_at.saturating_sub(now) + interval);
+    fn add_phone(&mut self, now: Duration, interval: Duration, max_length: Duration) -> Window {
+        let length = max_length.min(self.drained_at.saturating_sub(now) + interval);
         self.drained_at = now + length;
         Window { start_seconds: (length / 2).as_secs() as u32, width_seconds: length.as_secs() as u32 + 1 }
     }
@@ -122,11 +134,20 @@ mod tests {
 
     #[test]
     fn the_window_widens_with_the_refusals_and_narrows_with_the_fetch_rate() {
-        for (fetch_interval, expected_seconds) in [(SECOND, 40), (SECOND / 100, 10)] {
+        for (fetch_interval, expected_seconds) in [(SECOND, 70), (SECOND / 50, 20)] {
             let mut pacer = Pacer::default();
-            let window = (0..1000).map(|_| pacer.refuse_fetch(SECOND, fetch_interval)).last().unwrap();
+            let refuse_fetch = |index: u32| pacer.refuse_fetch(SECOND * index / 2500 * 30, fetch_interval);
+            let window = (0..2500).map(refuse_fetch).last().unwrap();
             assert_eq!(window, Window { start_seconds: expected_seconds / 2, width_seconds: expected_seconds + 1 });
-            assert_eq!(pacer.refuse_fetch(60 * SECOND, fetch_interval), Window { start_seconds: 0, width_seconds: 1 });
+            assert_eq!(pacer.refuse_fetch(200 * SECOND, fetch_interval), Window { start_seconds: 0, width_seconds: 1 });
         }
+    }
+
+    #[test]
+    fn a_burst_gets_short_windows_until_the_overload_has_lasted() {
+        let mut pacer = Pacer::default();
+        let mut refuse_burst =
+            |seconds| (0..1500).map(|_| pacer.refuse_fetch(seconds * SECOND, SECOND)).last().unwrap();
+        assert_eq!([100, 102, 110, 1000].map(|seconds| refuse_burst(seconds).width_seconds), [4, 12, 44, 4]);
     }
 }

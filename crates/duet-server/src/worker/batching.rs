@@ -52,7 +52,8 @@ pub(super) fn fail_batch(jobs: Vec<Job>, permit: BatchPermit, failure: &Failure)
 
 pub(super) fn create_queue(window: &Arc<Window>) -> (Queue, Batches) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    (Queue { sender, window: window.clone() }, Batches { receiver, window: window.clone(), start_time: Instant::now() })
+    let batches = Batches { receiver, window: window.clone(), size_step: 1, start_time: Instant::now() };
+    (Queue { sender, window: window.clone() }, batches)
 }
 
 /// Each of its requests holds a reservation of memory, which bounds it.
@@ -74,13 +75,15 @@ impl Queue {
 pub(super) struct Batches {
     receiver: mpsc::UnboundedReceiver<Job>,
     window: Arc<Window>,
+    size_step: usize,
     /// When the last batch started.
     start_time: Instant,
 }
 
 impl Batches {
     /// Waits until `max_size` jobs are queued or the first has waited for `linger`, and then for room in the window. Jobs
-    /// that arrive meanwhile join the batch, so batches grow with the load.
+    /// that arrive meanwhile join the batch, so batches grow with the load. A batch of more than `size_step` jobs lingers
+    /// up to twice as long to reach a multiple of it.
     pub(super) async fn gather_batch(
         &mut self,
         max_size: usize,
@@ -90,10 +93,11 @@ impl Batches {
             let mut jobs = Vec::new();
             let max_size = max_size.min(self.window.get_max_batch_size());
             anyhow::ensure!(self.receiver.recv_many(&mut jobs, max_size).await > 0, "the queue is closed");
-            let deadline = jobs[0].arrival_time + linger();
-            while let room @ 1.. = max_size - jobs.len()
-                && timeout_at(deadline, self.receiver.recv_many(&mut jobs, room)).await.is_ok_and(|count| count > 0)
-            {
+            let (start_time, linger) = (jobs[0].arrival_time, linger());
+            self.receive_jobs(&mut jobs, max_size, start_time + linger).await;
+            if jobs.len() > self.size_step {
+                let whole_size = max_size.min(jobs.len().next_multiple_of(self.size_step));
+                self.receive_jobs(&mut jobs, whole_size, start_time + 2 * linger).await;
             }
             let deadline =
                 (jobs[0].arrival_time.max(self.start_time) + QUEUE_TIMEOUT).min(jobs[0].arrival_time + MAX_QUEUE_TIME);
@@ -102,7 +106,9 @@ impl Batches {
                 jobs.into_iter().for_each(|job| job.respond(Err(create_overload_failure())));
                 continue;
             };
-            let free_count = room.min(max_size).saturating_sub(jobs.len());
+            let size = room.min(max_size).min(jobs.len() + self.receiver.len());
+            let free_count =
+                (if size > self.size_step { size - size % self.size_step } else { size }).saturating_sub(jobs.len());
             jobs.extend(std::iter::from_fn(|| self.receiver.try_recv().ok()).take(free_count));
             self.start_time = Instant::now();
             jobs.retain(|job| !job.response.is_closed());
@@ -111,6 +117,17 @@ impl Batches {
                 return Ok((jobs, permit));
             }
         }
+    }
+
+    /// Returns these batches for a kernel whose cost is that of the next multiple of `size_step` jobs.
+    pub(super) fn with_size_step(self, size_step: usize) -> Self {
+        Self { size_step, ..self }
+    }
+
+    async fn receive_jobs(&mut self, jobs: &mut Vec<Job>, size: usize, deadline: Instant) {
+        while let room @ 1.. = size - jobs.len()
+            && timeout_at(deadline, self.receiver.recv_many(jobs, room)).await.is_ok_and(|count| count > 0)
+        {}
     }
 }
 
@@ -159,6 +176,30 @@ mod tests {
         for expected in [(2, Duration::ZERO), (1, LINGER)] {
             let (jobs, _) = batches.gather_batch(2, || LINGER).await.unwrap();
             assert_eq!((jobs.len(), start_time.elapsed()), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_lingers_for_a_whole_vector_only_if_it_has_one() {
+        for (first_count, later_count, expected) in
+            [(3, 9, (3, 50)), (5, 9, (12, 60)), (5, 1, (6, 100)), (8, 9, (8, 50))]
+        {
+            let (queue, batches, _responses) = queue_requests(first_count).await;
+            let mut batches = batches.with_size_step(4);
+            let permit = batches.window.start_batch(100);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            permit.record_success();
+            let (start_time, request) =
+                (Instant::now() - Duration::from_millis(1), create_upload(&create_deployment(), 0));
+            for _ in 0..later_count {
+                let (queue, request) = (queue.clone(), request.clone());
+                tokio::spawn(async move {
+                    tokio::time::sleep_until(start_time + Duration::from_millis(60)).await;
+                    queue.process_request(request, create_token()).await
+                });
+            }
+            let (jobs, _) = batches.gather_batch(32, || LINGER).await.unwrap();
+            assert_eq!((jobs.len(), start_time.elapsed().as_millis()), expected, "first_count={first_count}");
         }
     }
 

@@ -26,13 +26,13 @@ use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::admission::{AdmissionControl, RequestPermit, create_memory_failure, parse_header};
+use super::admission::{AdmissionControl, RequestPermit, TicketUse, create_request_limit_failure, parse_header};
 use super::batching::create_overload_failure;
 use super::endpoints::{EndpointMonitor, MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::index::IndexService;
-use super::ingest::{Ingest, create_device_busy_failure};
+use super::ingest::{Ingest, create_check_limit_failure, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
 use super::operator_updates::OperatorUpdateApi;
 use super::pacing::PhonePacer;
@@ -180,7 +180,7 @@ impl PhoneApi {
         let has_capacity = match kind {
             RequestKind::Fetch => fetch_window.estimate_fetch_delay(upload_window) <= MAX_FETCH_BACKLOG + extension,
             RequestKind::PageFetch => self.index.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
-            RequestKind::Upload => upload_window.estimate_delay() <= MAX_UPLOAD_BACKLOG,
+            RequestKind::Upload => !upload_window.exceeds_delay(MAX_UPLOAD_BACKLOG),
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
@@ -204,15 +204,12 @@ impl PhoneApi {
         }
     }
 
-    /// Returns whether the queues or the rounds are full. A device that exceeds its own limits gets the same code.
-    fn is_overload_failure(&self, failure: &Failure) -> bool {
-        failure.code == ErrorCode::Overloaded
-            && (*failure == create_overload_failure() || self.view.find_refusal().is_some())
-    }
-
     fn is_capacity_failure(&self, request: &Request, failure: &Failure) -> bool {
         match (failure.code, request.get_header()) {
-            (ErrorCode::Overloaded, _) => self.is_overload_failure(failure),
+            (ErrorCode::Overloaded, _) => {
+                *failure == create_overload_failure()
+                    || is_overload_failure(failure) && self.view.find_refusal().is_some()
+            }
             // The version is published, so a busy worker is still loading it.
             (ErrorCode::UnknownVersion, RequestHeader { kind: RequestKind::Fetch, version, .. }) => {
                 self.tables.get_announced_version().is_some_and(|latest| latest.record.version >= *version)
@@ -249,12 +246,15 @@ async fn post_request(
     // The ledger decides later, so it cannot find the device busy in an earlier round than this.
     let open_round = api.view.get_status().ok().map(|status| status.open_round);
     let (trees, mut known_device) = (&api.admission.trees, None);
-    let ticket = head.headers.get(REFUSAL_TICKET_HEADER).and_then(|value| value.to_str().ok());
+    let mut ticket = head.headers.get(REFUSAL_TICKET_HEADER).and_then(|value| value.to_str().ok());
+    let mut ticket_use = None;
     let result = async {
         let deployment = &api.identity.deployment;
         let token = api.keyring.verify_token(get_bearer_token(&head.headers)?)?;
         let device = *known_device.insert(token.claims.get_subject());
         let issuer = ticket.and_then(|_| api.keyring.create_ticket_issuer(device));
+        ticket_use = issuer.as_ref().and_then(|issuer| api.admission.used_tickets.use_ticket(issuer, ticket));
+        ticket = ticket.filter(|_| ticket_use.is_some());
         let priority = issuer.map_or(0.0, |issuer| issuer.compute_priority(ticket));
         let max_bytes = Request::get_length(deployment.get_key_catalog(kind), kind);
         let permit = api.admission.admit_request(device, head.extensions.get(), max_bytes, priority)?;
@@ -306,11 +306,18 @@ async fn post_request(
         },
         has_upload: awaits_capacity(kind, &failure) && known_device.is_some_and(|device| trees.has_upload(device)),
         refusal_ticket: known_device
-            .filter(|_| api.is_overload_failure(&failure) || failure == create_memory_failure())
+            .filter(|_| is_overload_failure(&failure))
+            .inspect(|_| ticket_use.into_iter().for_each(TicketUse::cancel))
             .and_then(|device| Some(api.keyring.create_ticket_issuer(device)?.issue_ticket(ticket))),
         open_round: open_round.filter(|_| failure.code == ErrorCode::DeviceBusy),
         failure,
     })
+}
+
+/// Returns whether the queues, the memory or the rounds are full. A device that exceeds its own limits gets the same code.
+fn is_overload_failure(failure: &Failure) -> bool {
+    failure.code == ErrorCode::Overloaded
+        && ![create_request_limit_failure(), create_check_limit_failure()].contains(failure)
 }
 
 /// Returns whether an upload was refused only until a queue or a round has room for it.

@@ -255,39 +255,31 @@ fn a_saturated_link_between_the_operators_carries_no_abandoned_relays() {
     });
 }
 
-mod known_issues {
-    use super::*;
+/// The control's second fetch has no ticket, and the backlog refuses it.
+#[test]
+fn a_wait_benefits_only_one_request() {
+    assert_within_limit("fetches admitted with a used ticket", 0, |directory, has_trigger| {
+        DeviceClient::run_script(&mut start_with_hanging_relays(directory), 45, async move |client| {
+            let ticket = client.create_two_backlogs(true).await;
+            assert_eq!(client.send_fetch(1, 0, ticket.clone()).await, None);
+            u64::from(client.send_fetch(1, 0, ticket.filter(|_| has_trigger)).await.is_none())
+        })
+    });
+}
 
-    /// The control's second fetch has no ticket, and the backlog refuses it.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "fetches admitted with a used ticket: 1")]
-    fn a_wait_benefits_only_one_request() {
-        assert_within_limit("fetches admitted with a used ticket", 0, |directory, has_trigger| {
-            DeviceClient::run_script(&mut start_with_hanging_relays(directory), 45, async move |client| {
-                let ticket = client.create_two_backlogs(true).await;
-                assert_eq!(client.send_fetch(1, 0, ticket.clone()).await, None);
-                u64::from(client.send_fetch(1, 0, ticket.filter(|_| has_trigger)).await.is_none())
-            })
-        });
-    }
-
-    /// With the trigger, phones fill the rounds behind a slow pass, and the device's uploads wait for a free round.
-    #[test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "tickets for exceeding the device's limit: 1")]
-    fn a_device_gains_no_priority_by_exceeding_its_own_limit_while_the_rounds_are_full() {
-        assert_within_limit("tickets for exceeding the device's limit", 0, |directory, has_trigger| {
-            let mut scenario = if has_trigger {
-                let pass_duration = Duration::from_secs(20);
-                let options = Options { phone_count: 60, round_size: 5, pass_duration, ..Options::default() };
-                let mut scenario = Scenario::start(directory, options);
-                scenario.run_for(30);
-                scenario
-            } else {
-                start_with_hanging_relays(directory)
-            };
-            DeviceClient::run_script(&mut scenario, 5, |client| client.count_fifth_request_tickets(true))
-        });
-    }
+/// With the trigger, phones fill the rounds behind a slow pass, and the device's uploads wait for a free round.
+#[test]
+fn a_device_gains_no_priority_by_exceeding_its_own_limit_while_the_rounds_are_full() {
+    assert_within_limit("tickets for exceeding the device's limit", 0, |directory, has_trigger| {
+        let mut scenario = if has_trigger {
+            let pass_duration = Duration::from_secs(20);
+            let options = Options { phone_count: 60, round_size: 5, pass_duration, ..Options::default() };
+            let mut scenario = Scenario::start(directory, options);
+            scenario.run_for(30);
+            scenario
+        } else {
+            start_with_hanging_relays(directory)
+        };
+        DeviceClient::run_script(&mut scenario, 5, |client| client.count_fifth_request_tickets(true))
+    });
 }

@@ -73,7 +73,7 @@ impl Drop for Reservation {
     }
 }
 
-pub(crate) fn create_memory_failure() -> Failure {
+fn create_memory_failure() -> Failure {
     Failure::new(ErrorCode::Overloaded, "the worker has no more memory for this address")
 }
 

@@ -21,14 +21,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::body::BufferPool;
-pub(super) use self::budget::create_memory_failure;
 use self::budget::{Budget, Reservation};
 use self::leases::{LeaseRecords, LeaseStore};
 use self::outcomes::OutcomeMonitor;
-pub(super) use self::refusals::TicketIssuer;
+use self::refusals::UsedTickets;
+pub(super) use self::refusals::{TicketIssuer, TicketUse};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
-pub(super) use self::window::{BatchPermit, Window};
+pub(super) use self::window::{BatchPermit, VECTOR_KEY_COUNT, Window};
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;
@@ -56,6 +56,7 @@ pub(super) struct AdmissionControl {
     pub(super) upload_window: Arc<Window>,
     pub(super) fetch_window: Arc<Window>,
     max_relayed_requests: usize,
+    pub(super) used_tickets: UsedTickets,
     pub(super) trees: TreeCache,
     /// It has the budget of `trees`, which a helper does not use.
     pub(super) lease_store: LeaseStore,
@@ -92,6 +93,7 @@ impl AdmissionControl {
             fetch_window: Arc::default(),
             relays: Semaphore::new(limits.relayed_request_count),
             max_relayed_requests: limits.relayed_request_count,
+            used_tickets: UsedTickets::new(),
             trees: TreeCache::new(limits.tree_bytes),
             lease_store: LeaseStore::new(limits.tree_bytes),
             lease_records: LeaseRecords::new(),
@@ -110,9 +112,7 @@ impl AdmissionControl {
     ) -> Result<RequestPermit<'_>, Failure> {
         let mut request_counts = self.request_counts.lock();
         if request_counts.get(&device) >= Some(&MAX_REQUESTS_PER_DEVICE) {
-            let detail =
-                format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
-            return Err(Failure::new(ErrorCode::Overloaded, detail));
+            return Err(create_request_limit_failure());
         }
         let source = connection.map(ConnectionHandle::get_source);
         let _memory = (self.body_budget.reserve_bytes(source, max_bytes))
@@ -142,6 +142,11 @@ impl AdmissionControl {
         let permit = tokio::time::timeout(Duration::from_secs(1), self.public_reads.acquire()).await;
         permit.ok().and_then(Result::ok).ok_or_else(create_overload_failure)
     }
+}
+
+pub(super) fn create_request_limit_failure() -> Failure {
+    let detail = format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
+    Failure::new(ErrorCode::Overloaded, detail)
 }
 
 impl RequestPermit<'_> {

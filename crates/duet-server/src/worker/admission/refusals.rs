@@ -1,15 +1,57 @@
 //! Authenticates since when a device has been refused, so that the longest wait gets the highest priority at every worker.
 //!
-//! The phone carries that time in a ticket, so a worker stores nothing. A ticket is valid only for its subject.
+//! The phone carries that time in a ticket, so a worker stores nothing for a refusal. A ticket is valid only for its subject.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use duet_protocol::{DeviceId, Domain, Secret};
+use lru::LruCache;
+use parking_lot::Mutex;
 
 /// Outlasts the 16 minutes within which the SDK repeats a failed session.
 const TICKET_LIFETIME: Duration = Duration::from_mins(20);
 /// A quarter of the time for which the SDK repeats a request.
 const HALF_PRIORITY_WAIT: Duration = Duration::from_secs(30);
+/// About 6 MB. Only a valid ticket adds an entry, and a repeated use renews it.
+const MAX_USED_TICKETS: NonZero<usize> = NonZero::new(1 << 16).unwrap();
+
+/// The time in the last ticket of each device that this worker has taken, and not refused the request again.
+pub(crate) struct UsedTickets(Mutex<LruCache<DeviceId, u64>>);
+
+/// A request's use of a ticket.
+pub(crate) struct TicketUse<'a> {
+    tickets: &'a UsedTickets,
+    device: DeviceId,
+    unix_seconds: u64,
+}
+
+impl UsedTickets {
+    pub(super) fn new() -> Self {
+        let mut times = LruCache::unbounded();
+        times.resize(MAX_USED_TICKETS);
+        Self(Mutex::new(times))
+    }
+
+    /// Returns `None` unless `ticket` is valid, and later than those that its device has used.
+    pub(crate) fn use_ticket(&self, issuer: &TicketIssuer, ticket: Option<&str>) -> Option<TicketUse<'_>> {
+        let (device, unix_seconds, mut times) = (issuer.device, issuer.verify_ticket(ticket?)?, self.0.lock());
+        if times.get(&device) >= Some(&unix_seconds) {
+            return None;
+        }
+        times.put(device, unix_seconds);
+        Some(TicketUse { tickets: self, device, unix_seconds })
+    }
+}
+
+impl TicketUse<'_> {
+    /// Makes the ticket valid again, and no earlier one.
+    pub(crate) fn cancel(self) {
+        if let Some(time) = self.tickets.0.lock().get_mut(&self.device).filter(|time| **time == self.unix_seconds) {
+            *time -= 1;
+        }
+    }
+}
 
 /// Issues and verifies the refusal tickets of one device at one time.
 pub(crate) struct TicketIssuer {
@@ -34,13 +76,14 @@ impl TicketIssuer {
 
     /// Returns the Unix time in seconds that `ticket` names if it is valid, and otherwise the current one.
     fn find_refusal_time(&self, ticket: Option<&str>) -> u64 {
-        let verify_ticket = |ticket: &str| {
-            let (time, tag) = ticket.split_once('-')?;
-            let (unix_seconds, tag) = (time.parse().ok()?, u128::from_str_radix(tag, 16).ok()?);
-            let is_current = self.unix_time.saturating_sub(Duration::from_secs(unix_seconds)) < TICKET_LIFETIME;
-            (is_current && tag == self.compute_tag(unix_seconds)).then_some(unix_seconds)
-        };
-        ticket.and_then(verify_ticket).unwrap_or(self.unix_time.as_secs())
+        ticket.and_then(|ticket| self.verify_ticket(ticket)).unwrap_or(self.unix_time.as_secs())
+    }
+
+    fn verify_ticket(&self, ticket: &str) -> Option<u64> {
+        let (time, tag) = ticket.split_once('-')?;
+        let (unix_seconds, tag) = (time.parse().ok()?, u128::from_str_radix(tag, 16).ok()?);
+        let is_current = self.unix_time.saturating_sub(Duration::from_secs(unix_seconds)) < TICKET_LIFETIME;
+        (is_current && tag == self.compute_tag(unix_seconds)).then_some(unix_seconds)
     }
 
     fn compute_tag(&self, unix_seconds: u64) -> u128 {
@@ -72,6 +115,19 @@ mod tests {
         assert_eq!(create_issuer(0, 1, 1030).compute_priority(Some(&ticket)), 0.0);
         assert_eq!(create_issuer(1, 0, 1030).compute_priority(Some(&ticket)), 0.0);
         assert_eq!(create_issuer(0, 0, 1030).compute_priority(Some(&ticket.replacen("1000", "900", 1))), 0.0);
+    }
+
+    #[test]
+    fn a_ticket_is_used_once_unless_its_request_is_refused_again() {
+        let [first, second] = [1000, 1010].map(|seconds| create_issuer(0, 0, seconds).issue_ticket(None));
+        let (tickets, issuer) = (UsedTickets::new(), create_issuer(0, 0, 1030));
+        let use_ticket = |ticket: &str| tickets.use_ticket(&issuer, Some(ticket));
+        use_ticket(&first).unwrap().cancel();
+        assert!(
+            use_ticket(&first).is_some() && use_ticket(&first).is_none() && use_ticket(&format!("0{first}")).is_none()
+        );
+        use_ticket(&second).unwrap().cancel();
+        assert!(use_ticket(&first).is_none() && use_ticket(&second).is_some());
     }
 
     #[test]

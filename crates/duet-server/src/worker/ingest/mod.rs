@@ -24,10 +24,11 @@ use tokio::sync::Mutex;
 pub(super) use self::ack::create_device_busy_failure;
 use self::challenges::ChallengeCaches;
 use self::relay::PendingRelays;
+pub(crate) use self::screening::create_check_limit_failure;
 use crate::api::GetBacklog;
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;
-use crate::worker::admission::AdmissionControl;
+use crate::worker::admission::{AdmissionControl, VECTOR_KEY_COUNT};
 use crate::worker::aggregation::{Aggregator, FirstPass, WidthLoader};
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
@@ -70,6 +71,7 @@ pub(crate) struct Ingest {
 impl Ingest {
     pub(crate) fn new(shared: &Shared, network: Arc<Network>, storage: Arc<Storage>, aggregator: &Aggregator) -> Self {
         let (queue, batches) = create_queue(&shared.admission.upload_window);
+        let batches = batches.with_size_step(VECTOR_KEY_COUNT);
         Self {
             identity: shared.identity.clone(),
             evaluators: shared.evaluators.clone(),

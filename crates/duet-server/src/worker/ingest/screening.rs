@@ -30,10 +30,7 @@ impl Ingest {
                 Ok(Screening::DeviceLimit) => {
                     job.respond(Err(create_decline_failure(Decline::DeviceLimit, upload.request.get_header().version)));
                 }
-                Ok(Screening::TooManyChecks) => job.respond(Err(Failure::new(
-                    ErrorCode::Overloaded,
-                    "the device would exceed max_device_failures if its uploads that are being checked failed",
-                ))),
+                Ok(Screening::TooManyChecks) => job.respond(Err(create_check_limit_failure())),
                 Err(failure) => job.respond(Err(failure.clone())),
             }
             None
@@ -66,6 +63,11 @@ impl Ingest {
         }
         Ok(screenings)
     }
+}
+
+pub(crate) fn create_check_limit_failure() -> Failure {
+    let detail = "the device would exceed max_device_failures if its uploads that are being checked failed";
+    Failure::new(ErrorCode::Overloaded, detail)
 }
 
 fn describe_upload(request: &Request, device: DeviceId) -> ScreenedUpload {

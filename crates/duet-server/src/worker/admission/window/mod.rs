@@ -23,7 +23,7 @@ const BASE_TARGET: Duration = Duration::from_secs(1);
 /// A worker of one core needs about 2 s of requests in progress at 2,000,000 rows, or its batches shrink.
 const TARGET_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(500);
 /// The keys that a pass evaluates in one vector.
-const VECTOR_KEY_COUNT: usize = 4;
+pub(crate) const VECTOR_KEY_COUNT: usize = 4;
 /// An answer leaves after this long at any pace, well before its phone gives up.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(10);
 /// The base latency is measured again at most once in this many epochs of 10 s.
@@ -113,9 +113,20 @@ impl Window {
 
     /// Returns how long a new request would wait to start.
     pub(crate) fn estimate_delay(&self) -> Duration {
+        self.compute_delay(Duration::ZERO)
+    }
+
+    /// Returns whether a new request would wait longer than `max_delay`. A shorter stall, such as a worker's first pass, does
+    /// not count as the latency of every request.
+    pub(crate) fn exceeds_delay(&self, max_delay: Duration) -> bool {
+        self.compute_delay(max_delay) > max_delay
+    }
+
+    fn compute_delay(&self, min_stall_time: Duration) -> Duration {
         let state = self.state.lock();
-        let stall_time = if state.in_flight_count == 0 { Duration::ZERO } else { state.progress_time.elapsed() };
-        let latency = state.limit.get_latency().max(stall_time);
+        let stall_time =
+            Some(state.progress_time.elapsed()).filter(|time| state.in_flight_count > 0 && *time >= min_stall_time);
+        let latency = state.limit.get_latency().max(stall_time.unwrap_or_default());
         let window_count = (state.request_count as f64 / state.limit.get_limit() as f64).max(1.0);
         // Without a queue in the pipeline, the limit at least doubles in each round trip.
         let is_growing = latency <= state.limit.get_target() / 2;
