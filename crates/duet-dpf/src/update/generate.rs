@@ -8,11 +8,11 @@ use bytemuck::Pod;
 use rand::{CryptoRng, RngExt};
 
 use super::basis::BASIS_COUNT;
-use super::payload::{decode_expansion, encode_payload};
-use super::{LEAF_BLOCKS, locate_payloads};
+use super::payload::{CHECKSUM_BYTES, Plane, encode_payload, read_plane, write_plane};
+use super::{LEAF_BLOCKS, PAYLOAD_BYTES, locate_payloads};
 use crate::coding::{Solver, WordList};
 use crate::lane_pairs::pair_total;
-use crate::prg::{Block, Cipher, Nonce, context, get_control_bit};
+use crate::prg::{BLOCK_BYTES, Block, Cipher, Nonce, context, get_control_bit};
 use crate::proof::{Proof, sum_sibling_products};
 use crate::range::deal_transfers;
 use crate::shares::{COMPACT_FORMAT_VERSION, HEADER_BYTES};
@@ -113,7 +113,6 @@ fn build_update(
     let slot_count = catalog.get_payload_hash().count_slots();
     let slots = (slot_count, &plan.payload_code);
     let payloads = generate_payloads(&nonce, slots, &plan.payloads, &payload_states, values, rng);
-    let payloads = Vec::from_iter(payloads.map(|payload| encode_payload(&payload)));
     if plan.packing == Packing::Compact {
         public_share[0] = COMPACT_FORMAT_VERSION;
         public_share.extend_from_slice(payloads[..BASIS_COUNT].as_flattened());
@@ -140,48 +139,79 @@ fn generate_payloads(
     states: &[StatePair],
     values: impl Iterator<Item = RowTotal>,
     rng: &mut dyn CryptoRng,
-) -> impl Iterator<Item = RowTotal> {
+) -> Vec<[u8; PAYLOAD_BYTES]> {
     let expansions = Cipher::derive(context::LEAF_KEY, nonce).expand_states(states.as_flattened(), LEAF_BLOCKS);
-    let expansions: &[[[Block; LEAF_BLOCKS]; 2]] = bytemuck::cast_slice(&expansions);
-    let terms: Vec<[RowTotal; 3]> = (expansions.iter().zip(values))
-        .map(|([leader, helper], value)| [decode_expansion(leader), decode_expansion(helper), value])
-        .collect();
-    let (end_lane_pass, end_checksum_pass): (EndPass<_>, EndPass<_>) = match code {
-        PayloadCode::Parity(solver) => {
-            (Box::new(|bit, payloads| solve_plane(solver, bit / 8, payloads)), Box::new(|_, _| {}))
+    let expansions: &[[[u8; LEAF_BLOCKS * BLOCK_BYTES]; 2]] = bytemuck::cast_slice(&expansions);
+    let values = Vec::from_iter(values.map(|value| encode_payload(&value)));
+    let terms =
+        Vec::from_iter(expansions.iter().zip(&values).map(|([leader, helper], value)| [&leader[..], helper, value]));
+    let equations = Vec::from_iter(leaves.iter().zip(states).map(Equation::new));
+    let (mut payloads, mut carries) = (vec![[0; PAYLOAD_BYTES]; slot_count], vec![[0; LANE_COUNT]; leaves.len()]);
+    for plane in 0..size_of::<i32>() {
+        let addends = Vec::from_iter(terms.iter().map(|terms| terms.map(|bytes| read_plane(bytes, plane))));
+        let add_carries = |(&[leader, helper, mut value], carries): (&[Plane; 3], &Plane)| {
+            value.iter_mut().zip(carries).for_each(|(byte, carry)| *byte = byte.wrapping_add(*carry));
+            [leader, helper, value].map(bytemuck::cast::<_, [Wrapping<u8>; LANE_COUNT]>)
+        };
+        let end_pass: EndPass<_> = match code {
+            PayloadCode::Parity(solver) => Box::new(|_, payloads| solve_plane(solver, payloads)),
+            PayloadCode::Basis(solver) => Box::new(solver.create_projection(rng)),
+        };
+        let plane_terms = Vec::from_iter(addends.iter().zip(&carries).map(add_carries));
+        let solution = solve_payloads(slot_count, &equations, &plane_terms, end_pass, rng);
+        let solution: &[Plane] = bytemuck::cast_slice(&solution);
+        for ((equation, [_, helper, value]), carries) in equations.iter().zip(&addends).zip(&mut carries) {
+            let [a, b, c] = equation.applied_slots.map(|slot| &solution[slot]);
+            for lane in 0..LANE_COUNT {
+                let share = helper[lane] ^ a[lane] ^ b[lane] ^ c[lane];
+                carries[lane] = ((u16::from(share) + u16::from(value[lane]) + u16::from(carries[lane])) >> 8) as u8;
+            }
         }
-        PayloadCode::Basis(solver) => {
-            (Box::new(solver.create_projection(rng)), Box::new(solver.create_projection(rng)))
-        }
+        payloads.iter_mut().zip(solution).for_each(|(payload, bytes)| write_plane(payload, plane, bytes));
+    }
+    let end_pass: EndPass<_> = match code {
+        PayloadCode::Parity(_) => Box::new(|_, _| {}),
+        PayloadCode::Basis(solver) => Box::new(solver.create_projection(rng)),
     };
-    let lanes = solve_payloads(slot_count, leaves, states, &terms, |term| term.lanes.map(Wrapping), end_lane_pass, rng);
-    let checksums =
-        solve_payloads(slot_count, leaves, states, &terms, |term| [Wrapping(term.checksum)], end_checksum_pass, rng);
-    let join_parts = |(lanes, [checksum]): ([Wrapping<i32>; LANE_COUNT], [Wrapping<u64>; 1])| RowTotal {
-        lanes: lanes.map(|lane| lane.0),
-        checksum: checksum.0,
-    };
-    lanes.into_iter().zip(checksums).map(join_parts)
+    let read_checksum = |bytes: &[u8]| [Wrapping(bytemuck::pod_read_unaligned::<u64>(&bytes[CHECKSUM_BYTES]))];
+    let checksum_terms = Vec::from_iter(terms.iter().map(|terms| terms.map(read_checksum)));
+    for (payload, [checksum]) in
+        payloads.iter_mut().zip(solve_payloads(slot_count, &equations, &checksum_terms, end_pass, rng))
+    {
+        payload[CHECKSUM_BYTES].copy_from_slice(&checksum.0.to_le_bytes());
+    }
+    payloads[1..slot_count - 1].to_vec()
 }
 
 /// Receives the bit that a pass has solved, and the payloads between the two that are zero.
 type EndPass<'a, T> = Box<dyn FnMut(usize, &mut [T]) + 'a>;
 
-/// Solves the code for byte `plane` of lanes 0 to 63. Each of its 8 bits is a separate system, so a solved bit stays as it is.
-fn solve_plane(solver: &Solver, plane: usize, payloads: &mut [[Wrapping<i32>; LANE_COUNT]]) {
-    let read_plane = |lanes: &[Wrapping<i32>; _]| std::array::from_fn(|lane| (lanes[lane].0 >> (8 * plane)) as u8);
-    let (mut words, word_bytes): (Vec<[u8; EMBEDDING_LANE_COUNT]>, _) =
-        (payloads.iter().map(read_plane).collect(), EMBEDDING_LANE_COUNT);
-    let list = WordList { offset: 0, word_count: words.len(), word_bytes, coded_bytes: word_bytes };
-    solver.solve_list(words.as_flattened_mut(), list);
-    for (lanes, word) in payloads.iter_mut().zip(&words) {
-        for (lane, &byte) in lanes.iter_mut().zip(word) {
-            lane.0 = lane.0 & !(0xff << (8 * plane)) | i32::from(byte) << (8 * plane);
-        }
+/// The payloads in the equation of one leaf.
+struct Equation {
+    /// Those that the helper applies. The leader applies their XOR with the other two.
+    applied_slots: [usize; 3],
+    own_slot: usize,
+    parent_slot: usize,
+}
+
+impl Equation {
+    fn new((leaf, [_, helper_state]): (&Placement, &StatePair)) -> Self {
+        let [choice, factor] = [0, 1].map(|bit| usize::from(helper_state & get_control_bit(bit) != 0));
+        let get_slot = |table: usize| leaf.candidates.get_slot(table);
+        // The zero payload of slot 0 stands in for those that are not applied, so the work is the same for all keys.
+        let applied_slots = [get_slot(choice), factor * get_slot(2), factor * get_slot(3)];
+        Self { applied_slots, own_slot: leaf.slot(), parent_slot: get_slot(leaf.table ^ 1) }
     }
 }
 
-/// Solves `leader's share = helper's share + value` at every leaf, for the integers that `select` takes from a row.
+/// Solves the code for one byte of lanes 0 to 63. Each of its 8 bits is a separate system, so a solved bit stays as it is.
+fn solve_plane(solver: &Solver, payloads: &mut [[Wrapping<u8>; LANE_COUNT]]) {
+    let list =
+        WordList { offset: 0, word_count: payloads.len(), word_bytes: LANE_COUNT, coded_bytes: EMBEDDING_LANE_COUNT };
+    solver.solve_list(bytemuck::cast_slice_mut(payloads), list);
+}
+
+/// Returns all payloads, such that `leader's share = helper's share + value` at every leaf.
 ///
 /// `terms` holds the leader's expansion, the helper's, and the value. A share is an expansion XOR the selected
 /// payloads, so the payloads that both parties apply do not cancel: they change the carries. But a carry depends only on
@@ -189,37 +219,30 @@ fn solve_plane(solver: &Solver, plane: usize, payloads: &mut [[Wrapping<i32>; LA
 /// may change that bit and higher ones, if it keeps the XOR of each leaf's pair of payloads.
 fn solve_payloads<T, const COUNT: usize>(
     slot_count: usize,
-    leaves: &[Placement],
-    states: &[StatePair],
-    terms: &[[RowTotal; 3]],
-    select: impl Fn(&RowTotal) -> [T; COUNT],
+    equations: &[Equation],
+    terms: &[[[T; COUNT]; 3]],
     mut end_pass: EndPass<[T; COUNT]>,
     rng: &mut dyn CryptoRng,
 ) -> Vec<[T; COUNT]>
 where
     T: Pod + Add<Output = T> + BitXor<Output = T>,
 {
-    let terms: Vec<[[T; COUNT]; 3]> = terms.iter().map(|terms| terms.each_ref().map(&select)).collect();
     let mut payloads = vec![[T::zeroed(); COUNT]; slot_count];
     rng.fill_bytes(bytemuck::cast_slice_mut(&mut payloads[1..slot_count - 1]));
     for bit in 0..8 * size_of::<T>() {
-        for ((leaf, [_, helper_state]), [leader, helper, value]) in leaves.iter().zip(states).zip(&terms) {
-            let [choice, factor] = [0, 1].map(|bit| usize::from(helper_state & get_control_bit(bit) != 0));
-            let get_slot = |table: usize| leaf.candidates.get_slot(table);
-            // The zero payload of slot 0 stands in for those that are not applied, so the work is the same for all keys.
-            let [a, b, c, parent] =
-                [get_slot(choice), factor * get_slot(2), factor * get_slot(3), get_slot(leaf.table ^ 1)]
-                    .map(|slot| &payloads[slot]);
+        for (&Equation { applied_slots: [a, b, c], own_slot, parent_slot }, [leader, helper, value]) in
+            equations.iter().zip(terms)
+        {
+            let (a, b, c, parent) = (&payloads[a], &payloads[b], &payloads[c], &payloads[parent_slot]);
             let mut payload = [T::zeroed(); COUNT];
             for index in 0..COUNT {
-                // What the helper applies. The leader applies that XOR the leaf's own payload and its parent.
                 let correction = a[index] ^ b[index] ^ c[index];
                 payload[index] =
                     ((helper[index] ^ correction) + value[index]) ^ leader[index] ^ correction ^ parent[index];
             }
-            payloads[leaf.slot()] = payload;
+            payloads[own_slot] = payload;
         }
         end_pass(bit, &mut payloads[1..slot_count - 1]);
     }
-    payloads[1..slot_count - 1].to_vec()
+    payloads
 }
