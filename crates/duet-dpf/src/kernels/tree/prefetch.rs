@@ -4,6 +4,7 @@ use super::Subtree;
 use crate::blocks::CACHE_LINE_BYTES;
 use crate::kernels::vector::Vector;
 
+#[derive(Clone)]
 pub(crate) struct Prefetcher<'a, V> {
     next_group: *const [V; 2],
     /// The pairs of vectors of `next_group` that remain.

@@ -54,6 +54,11 @@ impl<'a> Activities<'a> {
         Self(bytemuck::cast_slice_mut(buffer).first_chunk_mut().expect("the buffer has a block for each leaf"))
     }
 
+    #[inline(always)]
+    pub(super) fn reborrow(&mut self) -> Activities<'_> {
+        Activities(self.0)
+    }
+
     /// `halves` are the second halves of the head blocks of the leaves of `entries`.
     #[inline(always)]
     pub(super) fn store_tile<V: Vector>(&mut self, entries: &[Entry; TILE_LEAVES], halves: [V; FIELD_BLOCKS]) {

@@ -155,6 +155,11 @@ fn add_to_buckets<V: Vector>(
 
 impl<V: Vector> TileSource<V> for LeafChecker<'_, V> {
     #[inline(always)]
+    fn reborrow(&mut self) -> impl TileSource<V> {
+        LeafChecker::new(self.source, self.buckets, self.leaves)
+    }
+
+    #[inline(always)]
     fn start_tile(&mut self, tile: &[Entry; TILE_LEAVES]) {
         // The padding repeats the last leaf. It must enter no bucket, and its activity overwrites that leaf's.
         let mut leaf_count = TILE_LEAVES;

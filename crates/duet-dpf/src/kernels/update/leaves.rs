@@ -20,6 +20,8 @@ pub(super) const HALF_BLOCKS: [[usize; 9]; 2] =
 
 /// Yields the shares of the leaves of one tile after another.
 pub(super) trait TileSource<V> {
+    /// Returns an equivalent source, which a step can hold in registers.
+    fn reborrow(&mut self) -> impl TileSource<V>;
     /// Precedes the reads of each tile.
     fn start_tile(&mut self, tile: &[Entry; TILE_LEAVES]);
     /// Returns `blocks` of each of the `LEAVES` leaves of `tile` from `first_leaf`.
@@ -34,6 +36,11 @@ pub(super) trait TileSource<V> {
 }
 
 impl<V: Vector> TileSource<V> for Source<'_, V> {
+    #[inline(always)]
+    fn reborrow(&mut self) -> impl TileSource<V> {
+        *self
+    }
+
     #[inline(always)]
     fn start_tile(&mut self, _: &[Entry; TILE_LEAVES]) {}
 
@@ -82,9 +89,12 @@ fn add_tiles<V: Vector>(
     width: Width,
     entries: &[Entry],
     totals: &mut [V],
-    prefetcher: &mut Prefetcher<V>,
+    shared_prefetcher: &mut Prefetcher<V>,
     activities: &mut Option<Activities>,
 ) {
+    // The compiler would read the originals again after each store.
+    let (mut source, mut prefetcher) = (source.reborrow(), shared_prefetcher.clone());
+    let mut activities = activities.as_mut().map(Activities::reborrow);
     let (mut ends, tile_bytes) = ([[V::zeroed(); TILE_LEAVES]; 2], TILE_LEAVES * width.get_total_bytes());
     let (tiles, tile_vectors) = (entries.as_chunks().0, tile_bytes / size_of::<V>());
     for index in 0..tiles.len() {
@@ -97,15 +107,16 @@ fn add_tiles<V: Vector>(
         let (heads, embeddings) =
             tile.split_at_mut(tile_vectors - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
         source.start_tile(entries);
-        add_embeddings(source, width, entries, embeddings, &mut ends, prefetcher);
+        add_embeddings(&source, width, entries, embeddings, &mut ends, &mut prefetcher);
         let [checksums, low_halves] = separate_halves(ends[0]);
-        if let Some(activities) = activities {
+        if let Some(activities) = &mut activities {
             activities.store_tile(entries, low_halves);
         }
         let (checksum_totals, scalar_totals) = heads.split_at_mut(FIELD_BLOCKS / V::WIDTH);
         add_group_sums::<V, 8, _>(checksums, checksum_totals);
         add_scalars(width, low_halves, &ends[1], source.get_version_2_mask(), scalar_totals);
     }
+    *shared_prefetcher = prefetcher;
 }
 
 /// Adds lanes 0 to 63. Stores each leaf's head block in `ends` and, at 32 bits, its tail block.
@@ -141,7 +152,8 @@ fn add_embeddings<V: Vector>(
         }
         Width::Bits16 => {
             for index in 0..TILE_LEAVES {
-                prefetcher.prefetch_step();
+                // A few such leaves read nearly as many payloads as all others, and more blocks of each.
+                unroll!(_step in [0, 1, 2] { prefetcher.prefetch_step() });
                 let planes: [V; 9] =
                     source.read_blocks::<1, _, _>(entries, index, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];

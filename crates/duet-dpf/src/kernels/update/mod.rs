@@ -93,7 +93,7 @@ impl Kernel for EvaluateChunk<'_> {
             if let Some(ChunkCheck { weights, leaf_sums, secrets, range_sums, activities }) = &mut check {
                 let entries = &subtree.levels[level];
                 let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
-                run_step!(V, expand_and_sum_leaves(&source, entries, children, weights, leaf_sums));
+                run_step!(V, expand_and_sum_leaves(source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);
                 if let Some(secrets) = secrets[index] {
                     range_check = Some((secrets, range_sums.get_group::<V>(index)));
@@ -144,7 +144,7 @@ fn complement_if_subtracting(totals: &mut Option<(Sign, &mut [u8])>) {
 /// Expands the last level, and adds the products of its leaves with `weights` to each key's `leaf_sums`.
 #[inline(always)]
 fn expand_and_sum_leaves<V: Vector>(
-    source: &Source<V>,
+    source: Source<V>,
     entries: &[Entry],
     leaves: &mut [V],
     weights: &[[u64; 2]],
