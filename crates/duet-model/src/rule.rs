@@ -11,14 +11,14 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
 use crate::cover::select_cover_rows;
-use crate::disclosure::{Disclosure, choose_disclosures};
+use crate::disclosure::{Disclosure, Policy, choose_disclosures};
 use crate::linear::{Vector, add_scaled, clip_norm, dot};
 use crate::mark::{awaits_reversal, replace_pending_lanes};
 use crate::participation::Role;
 use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
-use crate::status::is_removed;
+use crate::status::{TrackStatus, is_removed};
 use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
 
 /// The embedding step of a first repeat. At 2, rounds that hold every phone oscillate.
@@ -87,7 +87,8 @@ fn compute_update(
     rng: &mut impl Rng,
 ) -> Update {
     let (ratings, is_sampled) = (input.ratings, input.ratings.len() == MAX_RATING_COUNT);
-    let rated_rows = &Vec::from_iter(input.rated_rows.iter().map(replace_pending_lanes));
+    let prepare_row = |row| defer_removal(settings, input.version, replace_pending_lanes(row));
+    let rated_rows = &Vec::from_iter(input.rated_rows.iter().map(prepare_row));
     let cover_rows = &Vec::from_iter(input.cover_rows.iter().map(|(index, row)| (*index, replace_pending_lanes(row))));
     let input = SessionInput { rated_rows, cover_rows, ..input };
     let (usable_ratings, usable_rows) = &select_usable_rows(ratings, rated_rows);
@@ -159,6 +160,14 @@ fn pad_work(settings: &Settings, rating_count: usize, gradient_count: usize, con
 /// Returns the ratings whose rows are usable, and those rows. `fetched[i]` is the row of `ratings[i]`.
 pub(crate) fn select_usable_rows(ratings: &[Rating], fetched: &[Row]) -> (Vec<Rating>, Vec<Row>) {
     ratings.iter().zip(fetched).filter(|(_, row)| is_usable(row)).map(|(rating, row)| (*rating, *row)).unzip()
+}
+
+/// Returns `row` without its removal while its lanes allow repeats. A repeat has little noise, and only the other raters'
+/// gradients hide it. If those were cover, the sum would show the gradient of an upload from before the removal.
+fn defer_removal(settings: &Settings, version: u64, row: Row) -> Row {
+    let policy = Policy::new(settings.rounds_per_epoch, version);
+    let is_frequent = policy.has_enough_raters(row[COUNT_LANE].max(0).cast_unsigned(), row[ACTIVITY_LANE]);
+    if is_removed(&row) && is_frequent && settings.noise.is_none() { TrackStatus::Active.attach_to_row(row) } else { row }
 }
 
 fn is_usable(row: &Row) -> bool {

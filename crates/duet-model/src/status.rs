@@ -18,7 +18,8 @@ pub enum TrackStatus {
     Active,
     /// The row's sums include a seed.
     Seeded,
-    /// The track is in no recommendation, and has no effect on the other rows' updates.
+    /// The track is in no recommendation, and has no effect on the other rows' updates. The rating rule trains on it
+    /// for as long as its row is frequent.
     Removed,
     /// Both of the above.
     SeededAndRemoved,

@@ -241,3 +241,13 @@ fn the_raters_of_a_seeded_track_correct_a_wrong_seed() {
     }
     assert!(measure_cosine(&rows) > 0.9, "cosine={}", measure_cosine(&rows));
 }
+
+#[test]
+fn under_the_rating_rule_a_removal_does_not_change_the_updates_of_frequent_rows() {
+    let settings = Settings { rounds_per_epoch: 1, ..create_settings(Rule::BuiltIn) };
+    let mut rows = draw_rows(&mut ChaCha12Rng::seed_from_u64(4), 20);
+    rows.iter_mut().for_each(|row| row[COUNT_LANE..=ACTIVITY_LANE].fill(300));
+    let run = |rows: &[Row]| run_sessions(&settings, 1, &list_ratings(0..20), [rows; 2], 5..6).concat();
+    assert_eq!(run(&rows).len(), 20);
+    assert_eq!(run(&set_status(&rows, TrackStatus::Removed, |index| index < 10)), run(&rows));
+}
