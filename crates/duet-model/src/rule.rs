@@ -167,7 +167,11 @@ pub(crate) fn select_usable_rows(ratings: &[Rating], fetched: &[Row]) -> (Vec<Ra
 fn defer_removal(settings: &Settings, version: u64, row: Row) -> Row {
     let policy = Policy::new(settings.rounds_per_epoch, version);
     let is_frequent = policy.has_enough_raters(row[COUNT_LANE].max(0).cast_unsigned(), row[ACTIVITY_LANE]);
-    if is_removed(&row) && is_frequent && settings.noise.is_none() { TrackStatus::Active.attach_to_row(row) } else { row }
+    if is_removed(&row) && is_frequent && settings.noise.is_none() {
+        TrackStatus::Active.attach_to_row(row)
+    } else {
+        row
+    }
 }
 
 fn is_usable(row: &Row) -> bool {

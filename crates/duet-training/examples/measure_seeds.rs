@@ -23,7 +23,8 @@ fn main() -> Result<()> {
     };
     let options = ReadOptions { log_transform: flags == ["--log-transform"], ..ReadOptions::default() };
     let (dataset, _) = Dataset::read(Path::new(training_path), None, options)?;
-    let Plan { dataset, settings, .. } = &Plan::new(dataset, PlanOptions { rule: Rule::Ranking, ..Default::default() })?;
+    let Plan { dataset, settings, .. } =
+        &Plan::new(dataset, PlanOptions { rule: Rule::Ranking, ..Default::default() })?;
     let rows = Vec::from_iter(read_rows(&Path::new(model_directory).join("model.npy"))?.iter().map(serve_row));
     let gram = GramSums::from_rows(settings, rows.iter().copied()).compute_gram();
     let (listeners, row_count) = (&dataset.ratings[..listener_count.parse()?], rows.len() as u32);
@@ -38,7 +39,9 @@ fn main() -> Result<()> {
     let sources = Vec::from_iter(best_rows.iter().copied().chain((0..row_count).step_by(COPY_INTERVAL)));
     let sample = row_count + best_rows.len() as u32..row_count + sources.len() as u32;
     println!("The default prior is {} before its limit.", gram.get_typical_rater_count());
-    println!("prior     the copy of the best track: median rank, in the top 10    1% of new tracks: share of the top 10");
+    println!(
+        "prior     the copy of the best track: median rank, in the top 10    1% of new tracks: share of the top 10"
+    );
     for prior in [Some(1), Some(64), Some(256), Some(gram.get_typical_rater_count()), None] {
         let copies = sources.iter().map(|&source| seed_copy(settings, &rows[source as usize], prior));
         let predictor = IndexedPredictor::new(settings, &gram, rows.iter().copied().chain(copies));

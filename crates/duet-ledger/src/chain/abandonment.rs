@@ -176,6 +176,7 @@ impl Execution<'_> {
                 parts.retain(|index, _| !files.others.contains((group, u64::from(*index))));
             }
         }
+        self.summary.extension_v4.catalog.forget_removals();
         if let Some((_, update)) = &mut self.summary.extension_v4.catalog.scheduled {
             let group = FileGroup::UpdateParts(UpdateOrigin::Catalog(update.sequence_number));
             Arc::make_mut(update).parts.retain(|index, _| !files.others.contains((group, u64::from(*index))));

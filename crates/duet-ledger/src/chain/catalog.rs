@@ -39,6 +39,11 @@ struct DailyUsage {
 }
 
 impl CatalogState {
+    /// Lets the recent removals be repeated, because an abandonment can lose statuses or parts.
+    pub(super) fn forget_removals(&mut self) {
+        Arc::make_mut(&mut self.recent).retain(|update| update.change.count_removed_rows() == 0);
+    }
+
     /// Forgets the updates that the `published` record lacks, because the blocks after it are abandoned.
     pub(super) fn resume_from_record(&mut self, published: Option<CatalogRecord>) {
         // The numbers of the forgotten updates are not used again, because workers can still hold their parts.

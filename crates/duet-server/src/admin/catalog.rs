@@ -30,7 +30,7 @@ pub enum CatalogRequest {
         /// Identifies the tracks. A recent addition with the same hash is not repeated.
         input_hash: Digest,
     },
-    /// Removes the tracks in these rows, which are ascending.
+    /// Removes the tracks in these rows, which are ascending. A recent removal of the same rows is not repeated.
     Remove(Vec<u32>),
 }
 
@@ -68,8 +68,7 @@ impl Admin {
         let (mut status, deadline) = (self.get_catalog_status().await?, Instant::now() + AGREEMENT_TIMEOUT);
         let input_hash = match request {
             CatalogRequest::Add { input_hash, .. } => *input_hash,
-            // An abandonment, which counts as a change, can lose a removal.
-            CatalogRequest::Remove(rows) => hash_bytes(&borsh::to_vec(&(status.change_count, rows))?),
+            CatalogRequest::Remove(rows) => hash_bytes(bytemuck::cast_slice(rows)),
         };
         let (mut prepared, mut is_repeated) = (None::<PreparedUpdate>, true);
         loop {

@@ -1,6 +1,8 @@
 //! One operator's administrator, who watches the status, keeps the settings as the active faults require, and approves
 //! the planned changes.
 
+pub mod catalog;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +35,10 @@ pub async fn run_admin(
     checkers: SharedCheckers,
 ) {
     let admin = Admin::new(client, topology.deployment.clone(), party);
+    if party == Party::Leader && !topology.catalog_updates.is_empty() {
+        let (admin, topology) = (admin.clone(), topology.clone());
+        tokio::spawn(async move { catalog::run_catalog_updates(&admin, &topology.catalog_updates).await });
+    }
     let mut latest_version = None;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -279,6 +279,7 @@ fn create_topology(options: &Options) -> Topology {
         },
         min_range_counts: options.range_counts,
         changes: (options.plan_changes)(&parameters),
+        catalog_updates: Vec::new(),
         nodes: PARTIES.into_iter().flat_map(create_nodes).collect(),
         coordinator_count: COORDINATOR_COUNT,
         phone_count: 0,

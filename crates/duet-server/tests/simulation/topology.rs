@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use crate::admin::catalog::{PlannedUpdate, draw_catalog_updates};
 use crate::changes::{PlannedChange, draw_changes};
 
 pub const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
@@ -60,6 +61,7 @@ pub struct Topology {
     /// Replaces that of `policy` for each operator.
     pub min_range_counts: [u16; 2],
     pub changes: Vec<PlannedChange>,
+    pub catalog_updates: Vec<PlannedUpdate>,
     pub secrets: [OperatorSecret; 2],
     pub token_issuers: [SigningKey; 2],
     pub nodes: Vec<NodeId>,
@@ -114,6 +116,7 @@ impl Topology {
         let list_count = choose(&[u64::from(parameters.max_staleness) + 1, 100]);
         parameters.options =
             ParameterOptions::from(RetentionPolicy::from_counts(2, list_count)).merge(parameters.options);
+        let catalog_updates = draw_catalog_updates(&mut parameters);
         let policy = Policy {
             copy_count,
             round_deadline: Duration::from_secs(rand::random_range(1..=4)),
@@ -144,6 +147,7 @@ impl Topology {
             policy,
             min_range_counts,
             changes: draw_changes(&parameters),
+            catalog_updates,
             secrets,
             token_issuers,
             nodes,

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 
 use duet_protocol::{
-    BlockHeader, CosignedHeader, FileGroup, MutableParameters, OperatorChanges, OperatorSecret, Parameters, Profile,
-    Secret, UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
+    BlockHeader, CatalogChange, CatalogRecord, CosignedHeader, FileGroup, MutableParameters, OperatorChanges,
+    OperatorSecret, Parameters, Profile, Secret, UpdateOrigin, UpdatePart, UploadTree, hash_bytes,
 };
 
 use super::*;
@@ -97,6 +97,11 @@ impl History {
     /// Gives the record of `version` the `losses`, and signs it and all later ones again.
     fn add_losses(&mut self, version: usize, losses: Vec<Loss>) {
         self.versions[0][version].record.losses = losses;
+        self.sign_records(version);
+    }
+
+    /// Signs the leader's record of `version` and all later ones again, and gives them to the helper.
+    fn sign_records(&mut self, version: usize) {
         for index in version..self.versions[0].len() {
             let previous_hash = self.versions[0][index - 1].record.compute_hash();
             let record = VersionRecord { previous_hash, ..self.versions[0][index].record.clone() };
@@ -239,6 +244,26 @@ async fn checks_operator_updates_and_parameter_changes() {
     ] {
         assert_violation(history.get_auditor().check_history(None).await, expected);
     }
+}
+
+#[tokio::test]
+async fn checks_catalog_updates_against_the_policy() {
+    let audit_removal = async |change, removed_rows: Vec<u32>, update_count| {
+        let (mut history, part) =
+            (History::new(&[&[1, 2], &[]]), UpdatePart { removed_rows, ..Default::default() }.encode());
+        let update = OperatorUpdate { origin: UpdateOrigin::Catalog(0), parts: [(0, hash_bytes(&part))].into() };
+        let catalog = CatalogRecord::add_update(None, Version(2), change, update.compute_hash());
+        history.versions[0][2].record.catalog = Some(CatalogRecord { update_count, ..catalog });
+        history.sign_records(2);
+        history.updates = PARTIES.map(|_| Some((update.clone(), part.clone())));
+        history.get_auditor().check_history(None).await
+    };
+    let (addition, removal) =
+        (CatalogChange::Add { first_row: 9, row_count: 1 }, CatalogChange::Remove { row_count: 1 });
+    assert_eq!(audit_removal(removal, vec![3], 1).await.unwrap().changes.catalog_updates, [(Version(2), removal)]);
+    assert_violation(audit_removal(removal, vec![3, 4], 1).await, "they remove 2 rows, expected 1");
+    assert_violation(audit_removal(removal, vec![3], 2).await, "update_count: 2");
+    assert_violation(audit_removal(addition, vec![], 1).await, "expected the first unassigned row 10");
 }
 
 #[tokio::test]

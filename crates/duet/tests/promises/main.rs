@@ -3,6 +3,7 @@
 mod admission;
 mod altered_answer;
 mod bad_input;
+mod catalog_policy;
 mod damaged_copies;
 mod damaged_table;
 mod deviating_helper;

@@ -14,12 +14,11 @@ pub struct IndexChecker {
 }
 
 impl IndexChecker {
-    /// `served_rows` are those of the record's version, with `None` for a row that awaits a reversal.
-    pub fn observe_record(&mut self, settings: &Settings, record: &IndexRecord, served_rows: &[Option<Row>]) {
+    /// `served_rows` are those of the record's version.
+    pub fn observe_record(&mut self, settings: &Settings, record: &IndexRecord, served_rows: &[Row]) {
         let build_index = || {
-            let gram = GramSums::from_rows(settings, served_rows.iter().flatten().copied()).compute_gram();
-            let Index { public, pages } =
-                Index::build(settings, &gram, served_rows.iter().map(|row| row.unwrap_or([0; _])));
+            let gram = GramSums::from_rows(settings, served_rows.iter().copied()).compute_gram();
+            let Index { public, pages } = Index::build(settings, &gram, served_rows.iter().copied());
             let pages_hash = IndexRecord::compute_pages_hash(&IndexRecord::compute_chunk_hashes(&pages));
             count_occurrence("index");
             (

@@ -51,7 +51,7 @@ impl LossChecker {
             let changes =
                 Vec::from_iter(replaced_rows.map(|(index, row)| (*index, models.subtract_latest_row(*index, row))));
             let additions = changes.iter().chain(list.iter().flat_map(|id| &uploads[id].rows));
-            models.observe_publication(record, additions, None, Vec::new());
+            models.observe_publication(record, &[], additions, None, Vec::new());
             record.losses.iter().for_each(|loss| count_occurrence(describe_loss(loss)));
             self.versions.push((record.clone(), list));
         }

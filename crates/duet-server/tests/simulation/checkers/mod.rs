@@ -4,6 +4,7 @@
 //! plaintext. They share no logic with the chain or the workers.
 
 mod answers;
+mod catalog;
 mod chain;
 mod changes;
 mod cordons;
@@ -147,9 +148,13 @@ impl Checkers {
             batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));
         }
         self.storage.observe_pending_update(self.changes.observe_agreement(chain));
+        self.storage.observe_pending_update(self.models.catalog.observe_agreement(chain, open_round));
         for round in (open_round.0..self.chain.open_round.0).map(duet_protocol::Round) {
             print_line(format_args!("round {round} is sealed"));
-            self.changes.observe_seal(round, self.chain.count_uploads(round));
+            let upload_count = self.chain.count_uploads(round);
+            if upload_count > 0 || !self.models.catalog.has_update(round) {
+                self.changes.observe_seal(round, upload_count);
+            }
             self.progress.start_wait(Wait::Publication(round));
         }
         for (round, batch) in batches {
@@ -165,9 +170,10 @@ impl Checkers {
             let next_reversal = manifest.get_reversal(version);
             self.storage.observe_pending_update(next_reversal.iter().flat_map(BlobId::list_update_parts));
             let reversal = self.changes.take_reversal(&signed.record, next_reversal);
-            let additions = reversal.iter().chain(list.iter().flat_map(|id| &self.uploads[id].rows));
+            let additions = list.iter().flat_map(|id| &self.uploads[id].rows);
             let shards = self.models.observe_publication(
                 &signed.record,
+                &reversal,
                 additions,
                 self.changes.get_restored_rows(&signed.record),
                 self.changes.decode_due_reversal().into_iter().map(|(index, _)| index).collect(),

@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use duet_dpf::{Row, ServingRow, serve_row};
 use duet_model::NoiseSampler;
-use duet_model::{MARK_LANE, Mark};
+use duet_model::{MARK_LANE, Mark, TrackStatus};
 use duet_protocol::{Deployment, Digest, NoiseContext, Party, Version, VersionRecord, hash_bytes};
 
+use super::catalog::CatalogChecker;
 use crate::topology::{PARTIES, Topology};
 use crate::trace::count_occurrence;
 
 pub struct ModelChecker {
     topology: Arc<Topology>,
+    pub catalog: CatalogChecker,
     models: Vec<Vec<Row>>,
+    statuses: Vec<Vec<TrackStatus>>,
     /// For each version, the rows that the next one reverses.
     failed_rows: Vec<Vec<u32>>,
     /// The latest version that a phone has fetched.
@@ -22,7 +25,14 @@ pub struct ModelChecker {
 
 impl ModelChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, models: Vec::new(), failed_rows: Vec::new(), fetched_version: Version(0) }
+        Self {
+            catalog: CatalogChecker::new(topology.clone()),
+            topology,
+            models: Vec::new(),
+            statuses: Vec::new(),
+            failed_rows: Vec::new(),
+            fetched_version: Version(0),
+        }
     }
 
     pub fn get_next_version(&self) -> Version {
@@ -32,6 +42,7 @@ impl ModelChecker {
     /// Forgets the latest version, whose block no ledger holds any more.
     pub fn discard_latest_version(&mut self) {
         self.models.pop();
+        self.statuses.pop();
         self.failed_rows.pop();
     }
 
@@ -39,6 +50,7 @@ impl ModelChecker {
     pub fn observe_publication<'a>(
         &mut self,
         record: &VersionRecord,
+        reversal: &[(u32, Row)],
         additions: impl Iterator<Item = &'a (u32, Row)>,
         restored_rows: Option<&BTreeMap<u32, Row>>,
         failed_rows: Vec<u32>,
@@ -52,6 +64,12 @@ impl ModelChecker {
             duet_model::generate_initial_rows(&parameters.learning, parameters.seed, 0, &mut rows);
             rows
         });
+        let assigned_row_count = parameters.options.assigned_rows.map_or(rows.len(), |row_count| row_count as usize);
+        let mut statuses =
+            self.statuses.last().cloned().unwrap_or_else(|| vec![TrackStatus::Active; assigned_row_count]);
+        statuses.resize(parameters.catalog_rows as usize, TrackStatus::Unassigned);
+        reversal.iter().for_each(|(index, change)| add_row(&mut rows[*index as usize], change, 1));
+        self.catalog.apply_update(record, &mut rows, &mut statuses);
         for (index, change) in additions {
             add_row(&mut rows[*index as usize], change, 1);
         }
@@ -72,6 +90,7 @@ impl ModelChecker {
         let expected_hash = VersionRecord::compute_model_hash(&shards);
         assert_eq!(record.model_hash, expected_hash, "P2: version {version} is not its predecessor plus its list");
         self.models.push(rows);
+        self.statuses.push(statuses);
         self.failed_rows.push(failed_rows);
         shards
     }
@@ -90,6 +109,8 @@ impl ModelChecker {
         for (index, row) in row_indices.iter().zip(rows) {
             let (row, expected) = (row.expect("every row has a slot").decode(), serve_row(&model[*index as usize]));
             assert_eq!(row[..MARK_LANE], expected[..MARK_LANE], "P3: row {index} is not that of version {version}");
+            let status = self.statuses[version.0 as usize][*index as usize];
+            assert_eq!(TrackStatus::from_fetched_row(&row), status, "the status of row {index} in version {version}");
             let is_marked = Mark::from_fetched_row(&row).is_some_and(Mark::is_pending);
             let has_failed = self.failed_rows[version.0 as usize].contains(index);
             assert_eq!(
@@ -103,11 +124,15 @@ impl ModelChecker {
         count_occurrence("fetch");
     }
 
-    /// Returns the rows of `version` as phones fetch them, with `None` for those that await a reversal.
-    pub fn list_served_rows(&self, version: Version) -> Vec<Option<Row>> {
+    /// Returns the rows of `version` as phones fetch them, but only with its mark and its status if a row awaits a reversal.
+    pub fn list_served_rows(&self, version: Version) -> Vec<Row> {
         let model = self.models.get(version.0 as usize).expect("P3: only a published version has an index");
         let failed_rows = &self.failed_rows[version.0 as usize];
-        (0..).zip(model).map(|(index, row)| (!failed_rows.contains(&index)).then(|| serve_row(row))).collect()
+        let pending_row = std::array::from_fn(|lane| i32::from(lane == MARK_LANE));
+        let rows = (0..)
+            .zip(model)
+            .map(|(index, row)| if failed_rows.contains(&index) { pending_row } else { serve_row(row) });
+        rows.zip(&self.statuses[version.0 as usize]).map(|(row, status)| status.attach_to_row(row)).collect()
     }
 
     fn add_noise(&self, deployment: &Deployment, context: NoiseContext, rows: &mut [Row]) {
