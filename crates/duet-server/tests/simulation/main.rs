@@ -86,6 +86,8 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("fetch of a marked row", 100),
     ("parameter change", 100),
     ("growth", 100),
+    ("catalog update", 100),
+    ("catalog update with uploads", 100),
     ("CatalogGrown answer", 100),
     ("subtraction pass", 24),
     ("this worker's range changed", 24),

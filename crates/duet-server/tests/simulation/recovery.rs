@@ -33,6 +33,11 @@ impl World {
         if !(changes.is_plan_complete() || upload_count > 0 && changes.is_change_waiting()) {
             return Some("a change that both administrators approve has no round".to_owned());
         }
+        let (catalog, awaits_phones) = (&checkers.models.catalog, upload_count > 0);
+        let is_held_back = catalog.has_update(round) || changes.is_change_waiting();
+        if !(catalog.is_plan_complete() && !catalog.has_update(round) || awaits_phones && is_held_back) {
+            return Some("a catalog update has no round, or its empty round is not sealed".to_owned());
+        }
         PARTIES.into_iter().find_map(|party| {
             self.find_file_work(party, &checkers).or_else(|| self.find_worker_work(party, &checkers, round))
         })
