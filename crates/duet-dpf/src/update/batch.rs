@@ -44,10 +44,13 @@ pub(super) struct Batch<'a> {
 /// What the checks of a batch need.
 pub(super) struct BatchChallenges<'a> {
     pub(super) sparsity: &'a Challenge,
-    /// For each key of each group. Those of a group are the same or all without limits, and groups with the same are adjacent.
+    /// For each key of each group. Keys with the same one are adjacent, unless it has no limits.
     pub(super) ranges: Vec<&'a [&'a RangeChallenge]>,
     pub(super) tree_index: &'a TreeIndex,
 }
+
+/// A group, and a challenge under which it is summed. The sums of its keys with another challenge are never read.
+type RangeTask<'a> = (usize, &'a RangeChallenge);
 
 /// What one thread has summed for the checks, over the chunks that it has expanded.
 #[derive(Default)]
@@ -70,18 +73,18 @@ impl Batch<'_> {
     /// Returns the range's terms for each key of each group.
     pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<PartialCheck>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
-        let has_limits = challenges.ranges.iter().any(|ranges| ranges[0].has_limits());
+        let range_tasks = challenges.list_range_tasks();
         let (backend, format, partial_sums) = (self.backend, self.format, Pool::<PartialSums>::default());
         let check_chunk = |kernel: EvaluateChunk, backend: Backend| {
-            let secrets = challenges.list_chunk_secrets(kernel.chunk);
+            let secrets = challenges.list_chunk_secrets(&range_tasks, kernel.chunk);
             partial_sums.lend_value(|PartialSums { leaf_sums, range_sums, activities, input_sums }| {
                 if leaf_sums.is_empty() {
                     (*leaf_sums, *range_sums) =
                         (vec![[0; 2]; group_count * group_size], buffers.range_sums.take_value());
-                    range_sums.reset(if has_limits { group_count } else { 0 }, group_size);
+                    range_sums.reset(range_tasks.iter().map(|&(group, _)| group), group_size);
                 }
                 let (weights, chunk) = (challenges.sparsity.get_weight_pairs(kernel.chunk.first_leaf), kernel.chunk);
-                let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets.as_ref(); *count]).collect();
+                let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets; *count]).collect();
                 let check = Some(ChunkCheck {
                     weights,
                     leaf_sums,
@@ -102,11 +105,12 @@ impl Batch<'_> {
         })?;
         let start_check = |group: usize, index: usize, key: &UpdateKey| {
             let (mut leaf_sums, challenge) = ([0; 2], challenges.ranges[group][index]);
-            let mut sums = challenge.has_limits().then(BucketSums::zeroed);
+            let task = range_tasks.iter().position(|task| task.0 == group && std::ptr::eq(task.1, challenge));
+            let mut sums = task.map(|_| BucketSums::zeroed());
             for part in &partial_sums {
                 leaf_sums = [0, 1].map(|half| leaf_sums[half] ^ part.leaf_sums[group * group_size + index][half]);
-                if let Some(sums) = &mut sums {
-                    part.range_sums.add_key_buckets(group, group_size, index, sums);
+                if let Some((task, sums)) = task.zip(sums.as_mut()) {
+                    part.range_sums.add_key_buckets(task, group_size, index, sums);
                 }
             }
             let (sparsity, rows) = (challenges.sparsity, challenges.sparsity.get_rows());
@@ -204,8 +208,18 @@ impl BatchChallenges<'_> {
         (candidate_sum == self.tree_index.leaf_checksum).then_some(()).ok_or(Error::DamagedMemory("the tree index"))
     }
 
-    /// Returns the length of each run of groups with one challenge, and its secrets unless it has no limits.
-    fn list_chunk_secrets(&self, chunk: &Chunk) -> Vec<(usize, Option<ChunkSecrets>)> {
+    /// Returns each group with each distinct challenge of its keys that has limits.
+    fn list_range_tasks(&self) -> Vec<RangeTask<'_>> {
+        let groups = self.ranges.iter().enumerate();
+        let mut tasks =
+            Vec::from_iter(groups.flat_map(|(group, ranges)| ranges.iter().map(move |&range| (group, range))));
+        tasks.retain(|(_, range)| range.has_limits());
+        tasks.dedup_by_key(|&mut (group, range)| (group, std::ptr::from_ref(range)));
+        tasks
+    }
+
+    /// Returns the length of each run of `tasks` with one challenge, and its secrets.
+    fn list_chunk_secrets(&self, tasks: &[RangeTask], chunk: &Chunk) -> Vec<(usize, ChunkSecrets)> {
         let positions = chunk.first_leaf..chunk.first_leaf + chunk.leaf_count;
         let candidates = self.tree_index.get_leaf_candidates(positions.clone());
         let create_leaf = |(position, secret): (usize, _)| {
@@ -215,7 +229,6 @@ impl BatchChallenges<'_> {
             first_buckets: challenge.list_first_buckets(positions.clone()),
             checked_leaves: challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf).collect(),
         };
-        let runs = self.ranges.chunk_by(|a, b| std::ptr::eq(a[0], b[0]));
-        runs.map(|run| (run.len(), run[0][0].has_limits().then(|| derive_secrets(run[0][0])))).collect()
+        tasks.chunk_by(|a, b| std::ptr::eq(a.1, b.1)).map(|run| (run.len(), derive_secrets(run[0].1))).collect()
     }
 }

@@ -130,7 +130,7 @@ impl Evaluator {
     }
 
     /// Computes the range's terms in both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
-    /// `rayon` thread pool. Keys whose range challenges have limits share a vector only if the challenge is the same.
+    /// `rayon` thread pool. A vector repeats only the range check for each further challenge among its keys.
     ///
     /// # Errors
     /// As for [`accumulate`](Self::accumulate).
@@ -158,13 +158,9 @@ impl Evaluator {
         layout.verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         let mut order = Vec::from_iter(0..keys.len());
-        let get_run = |&index: &usize| keys[index].1.has_limits().then_some(std::ptr::from_ref(keys[index].1));
-        order.sort_by_key(get_run);
-        let runs = order.chunk_by(|a, b| get_run(a) == get_run(b));
-        let groups: Vec<(Vec<&UpdateKey>, Vec<&RangeChallenge>)> = (runs
-            .flat_map(|run| run.chunks(format.get_key_count())))
-        .map(|group| group.iter().map(|&index| keys[index]).unzip())
-        .collect();
+        order.sort_by_key(|&index| keys[index].1.has_limits().then_some(std::ptr::from_ref(keys[index].1)));
+        let groups: Vec<(Vec<&UpdateKey>, Vec<&RangeChallenge>)> =
+            order.chunks(format.get_key_count()).map(|group| group.iter().map(|&index| keys[index]).unzip()).collect();
         let tree_index = self.get_tree_index();
         let check_batch = |groups: &[(Vec<&UpdateKey>, Vec<&RangeChallenge>)]| {
             let (groups, ranges) = groups.iter().map(|(keys, ranges)| (keys.as_slice(), ranges.as_slice())).unzip();

@@ -47,6 +47,30 @@ fn keys_without_limits_share_a_vector_and_keep_their_own_challenges() {
     assert_eq!(list_choices(&keys), Vec::from_iter(keys.chunks(1).flat_map(list_choices)));
 }
 
+/// Each challenge has more checked leaves than a pass collects at once, in several chunks.
+#[test]
+fn keys_of_several_challenges_share_a_vector_on_any_number_of_threads() {
+    let mut fixture = Fixture::new(20_001);
+    let (uploads, widths) = ([(); 7].map(|()| fixture.generate_random_update()), fixture.sample_widths(1.0));
+    let keys = uploads.each_ref().map(|shares| fixture.decode_update(Party::Helper, shares));
+    let create_sample = |period| CheckedRows::Sampled { public_rows: (0..20_001).step_by(period).collect() };
+    let ranges = [CheckedRows::All, CheckedRows::All, create_sample(3), create_sample(17)]
+        .map(|rows| RangeChallenge::new(&fixture.catalog, &fixture.rng.random(), Some(LIMITS), &rows));
+    let keys = Vec::from_iter(keys.iter().zip(ranges.iter().cycle()));
+    for (evaluator, thread_count) in fixture.list_evaluators().into_iter().zip([1, 3].into_iter().cycle()) {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        let challenge = evaluator.prepare_challenge(&[0; 32]);
+        let check_batches = |batch_size: usize| {
+            let mut accumulator = create_accumulator(&evaluator, &widths);
+            let check_batch =
+                |keys| pool.install(|| evaluator.check_keys(&challenge, keys, Some(&mut accumulator)).unwrap());
+            let states = Vec::from_iter(keys.chunks(batch_size).flat_map(check_batch));
+            (borsh::to_vec(&states).unwrap(), read_all_totals(&accumulator))
+        };
+        assert!(check_batches(keys.len()) == check_batches(1), "backend={}", evaluator.backend());
+    }
+}
+
 #[test]
 fn honest_uploads_are_valid_under_any_limits() {
     let mut fixture = Fixture::new(1500);

@@ -69,8 +69,8 @@ pub(crate) struct ChunkCheck<'a> {
     pub(crate) weights: &'a [[u64; 2]],
     /// For each key, the unreduced sums of the low and the high halves of the leaves times their weights.
     pub(crate) leaf_sums: &'a mut [[Block; 2]],
-    /// For each group, with `None` if it has no range check.
-    pub(crate) secrets: Vec<Option<&'a ChunkSecrets>>,
+    /// For each task of `range_sums`.
+    pub(crate) secrets: Vec<&'a ChunkSecrets>,
     pub(crate) range_sums: &'a mut RangeSums,
     /// A buffer with a block for each leaf.
     pub(crate) activities: &'a mut [Block],
@@ -95,12 +95,13 @@ impl Kernel for EvaluateChunk<'_> {
                 let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
                 run_step!(V, expand_and_sum_leaves(source, entries, children, weights, leaf_sums));
                 source = format.create_source(group, leaf_level, children);
-                if let Some(secrets) = secrets[index] {
-                    range_check = Some((secrets, range_sums.get_group::<V>(index)));
+                let tasks = range_sums.locate_tasks(index);
+                if !tasks.is_empty() {
+                    range_check = Some((tasks, &*secrets, range_sums));
                     leaf_activities = Some(Activities::new(activities));
                 }
             }
-            let mut has_added_checked_leaves = false;
+            let mut finished_task = None;
             if let Some((_, totals)) = &mut totals {
                 let prefetcher = match index + 1 < group_count {
                     true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
@@ -108,10 +109,11 @@ impl Kernel for EvaluateChunk<'_> {
                 };
                 let totals = bytemuck::cast_slice_mut(totals);
                 match &mut range_check {
-                    Some((secrets, sums)) if secrets.checked_leaves.len() == chunk.leaf_count => {
-                        let mut checker = LeafChecker::new(source, sums.buckets, &secrets.checked_leaves);
+                    Some((tasks, secrets, sums)) if secrets[tasks.start].checked_leaves.len() == chunk.leaf_count => {
+                        let buckets = sums.get_task(tasks.start).buckets;
+                        let mut checker = LeafChecker::new(source, buckets, &secrets[tasks.start].checked_leaves);
                         leaves::add_leaves(&mut checker, chunk, totals, prefetcher, &mut leaf_activities);
-                        has_added_checked_leaves = true;
+                        finished_task = Some(tasks.start);
                     }
                     _ => leaves::add_leaves(&mut source, chunk, totals, prefetcher, &mut leaf_activities),
                 }
@@ -120,10 +122,13 @@ impl Kernel for EvaluateChunk<'_> {
                     run_step!(V, activities.expand_leaves(&source, entries));
                 }
             }
-            if let Some(((secrets, mut sums), activities)) = range_check.zip(leaf_activities) {
-                run_step!(V, sums.buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
-                if !has_added_checked_leaves {
-                    sums.defer_leaves(source, &secrets.checked_leaves);
+            if let Some(((tasks, secrets, sums), mut activities)) = range_check.zip(leaf_activities) {
+                for task in tasks {
+                    let (secrets, mut sums, activities) = (secrets[task], sums.get_task(task), activities.reborrow());
+                    run_step!(V, sums.buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
+                    if finished_task != Some(task) {
+                        sums.defer_leaves(source, &secrets.checked_leaves);
+                    }
                 }
             }
         }

@@ -3,6 +3,8 @@
 //! A chunk has too few checked leaves to repay loading the buckets and the wide payloads into the cache. So their states
 //! are collected over many chunks, and then expanded together.
 
+use std::ops::Range;
+
 use super::buckets::{GroupBuckets, add_key_buckets, count_bucket_blocks};
 use super::checked_leaves::{CheckedLeaf, LeafChecker};
 use crate::huge_pages::MappedBlocks;
@@ -11,62 +13,67 @@ use crate::kernels::{Kernel, Vector};
 use crate::prg::Block;
 use crate::range::BucketSums;
 
-/// The most pending leaves of a group. The buckets have about as many cache lines.
+/// The most pending leaves of a task. The buckets have about as many cache lines.
 const MAX_PENDING_LEAVES: usize = 1024;
 
-/// Reusable for batches of any size.
+/// Reusable for batches of any size. A **task** is the check of one group of keys under one challenge.
 #[derive(Default)]
 pub(crate) struct RangeSums {
-    /// For each group, its buckets and then the states of its pending leaves. A window follows the last.
+    /// For each task, its buckets and then the states of its pending leaves. A window follows the last.
     memory: MappedBlocks,
-    /// For each group.
+    /// For each task, in ascending order.
+    task_groups: Vec<usize>,
+    /// For each task.
     pending_leaves: Vec<Vec<CheckedLeaf>>,
 }
 
 impl RangeSums {
-    /// Starts a batch of `group_count` groups of `key_count` keys.
-    pub(crate) fn reset(&mut self, group_count: usize, key_count: usize) {
-        let group_blocks = count_group_blocks(key_count);
-        let memory = self.memory.reserve(group_count * group_blocks + WINDOW_VECTORS * key_count);
-        memory
-            .chunks_mut(group_blocks)
-            .take(group_count)
-            .for_each(|group| group[..count_bucket_blocks(key_count)].fill(0));
-        self.pending_leaves.resize_with(group_count, Vec::new);
+    /// Starts a batch with a task for each of the ascending `task_groups`, which have `key_count` keys each.
+    pub(crate) fn reset(&mut self, task_groups: impl Iterator<Item = usize>, key_count: usize) {
+        self.task_groups = task_groups.collect();
+        let (task_count, task_blocks) = (self.task_groups.len(), count_task_blocks(key_count));
+        let memory = self.memory.reserve(task_count * task_blocks + WINDOW_VECTORS * key_count);
+        memory.chunks_mut(task_blocks).take(task_count).for_each(|task| task[..count_bucket_blocks(key_count)].fill(0));
+        self.pending_leaves.resize_with(task_count, Vec::new);
         self.pending_leaves.iter_mut().for_each(Vec::clear);
     }
 
-    /// Adds the buckets of key `key` of group `index` to `sums`. [`AddPendingLeaves`] must have run.
-    pub(crate) fn add_key_buckets(&self, index: usize, key_count: usize, key: usize, sums: &mut BucketSums) {
-        add_key_buckets(&self.memory[index * count_group_blocks(key_count)..], key_count, key, sums);
+    /// Adds the buckets of key `key` in `task` to `sums`. [`AddPendingLeaves`] must have run.
+    pub(crate) fn add_key_buckets(&self, task: usize, key_count: usize, key: usize, sums: &mut BucketSums) {
+        add_key_buckets(&self.memory[task * count_task_blocks(key_count)..], key_count, key, sums);
+    }
+
+    pub(super) fn locate_tasks(&self, group: usize) -> Range<usize> {
+        let find_start = |group: usize| self.task_groups.partition_point(|&other| other < group);
+        find_start(group)..find_start(group + 1)
     }
 
     #[inline(always)]
-    pub(super) fn get_group<V: Vector>(&mut self, index: usize) -> GroupSums<'_, V> {
+    pub(super) fn get_task<V: Vector>(&mut self, task: usize) -> TaskSums<'_, V> {
         let (buckets, states) =
-            self.memory[index * count_group_blocks(V::WIDTH)..].split_at_mut(count_bucket_blocks(V::WIDTH));
-        GroupSums {
+            self.memory[task * count_task_blocks(V::WIDTH)..].split_at_mut(count_bucket_blocks(V::WIDTH));
+        TaskSums {
             buckets: &mut bytemuck::cast_slice_mut(buckets)[0],
             states: bytemuck::cast_slice_mut(&mut states[..WINDOW_VECTORS * V::WIDTH]),
-            pending_leaves: &mut self.pending_leaves[index],
+            pending_leaves: &mut self.pending_leaves[task],
         }
     }
 }
 
 #[inline]
-fn count_group_blocks(key_count: usize) -> usize {
+fn count_task_blocks(key_count: usize) -> usize {
     count_bucket_blocks(key_count) + MAX_PENDING_LEAVES * key_count
 }
 
-/// One group's part of the [`RangeSums`].
-pub(super) struct GroupSums<'a, V> {
+/// One task's part of the [`RangeSums`].
+pub(super) struct TaskSums<'a, V> {
     pub(super) buckets: &'a mut GroupBuckets<V>,
-    /// A whole window, of which the first [`MAX_PENDING_LEAVES`] vectors belong to the group.
+    /// A whole window, of which the first [`MAX_PENDING_LEAVES`] vectors belong to the task.
     states: &'a mut [V],
     pending_leaves: &'a mut Vec<CheckedLeaf>,
 }
 
-impl<V: Vector> GroupSums<'_, V> {
+impl<V: Vector> TaskSums<'_, V> {
     /// Copies the states of `leaves` from `source`, which is that of the group's leaves in a chunk.
     #[inline(always)]
     pub(super) fn defer_leaves(&mut self, source: Source<V>, leaves: &[CheckedLeaf]) {
@@ -101,9 +108,9 @@ impl Kernel for AddPendingLeaves<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         let Self { format, groups, sums } = self;
-        for index in 0..sums.pending_leaves.len() {
-            let group = format.get_group::<V>(groups, index);
-            sums.get_group(index).add_pending_leaves(format.create_source(group, format.get_leaf_level(), group));
+        for task in 0..sums.task_groups.len() {
+            let group = format.get_group::<V>(groups, sums.task_groups[task]);
+            sums.get_task(task).add_pending_leaves(format.create_source(group, format.get_leaf_level(), group));
         }
     }
 }
