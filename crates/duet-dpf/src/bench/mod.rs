@@ -15,7 +15,7 @@ use self::update::{LIMITS, choose_sparse_width, choose_typical_checked_rows, cho
 use crate::kernels::EncryptBlocks;
 use crate::{
     Backend, Catalog, CheckedRows, Error, Evaluator, FetchDecoder, KeyShares, LANE_COUNT, MAX_ROWS, Party, Row, Width,
-    generate_fetch, generate_update,
+    generate_fetch, generate_update, get_default_section_rows,
 };
 
 /// A busy server's typical batches. They are below the kernels' limits, because it evaluates requests as they arrive.
@@ -83,7 +83,8 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
     if !backend.is_supported() {
         return Err(Error::UnsupportedBackend(backend.to_string()));
     }
-    let evaluator = Evaluator::new(Catalog::new(row_count, rand::random())?, backend);
+    let catalog = Catalog::with_sections(row_count, get_default_section_rows(row_count), rand::random())?;
+    let evaluator = Evaluator::new(catalog, backend);
     let create_benchmark =
         |_| Benchmark { evaluator: &evaluator, phones: Vec::new(), block_samples_ns: RefCell::default() };
     let mut benchmarks: Vec<_> = (0..thread_count.get()).map(create_benchmark).collect();
