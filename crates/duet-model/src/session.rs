@@ -5,8 +5,9 @@ use rand::Rng;
 
 use crate::gram::Gram;
 use crate::participation::{Participation, PendingUpdate};
+use crate::ranking::MAX_SESSION_ROW_COUNT;
 use crate::row::Row;
-use crate::settings::{DEFAULT_MIN_ROUND_SIZE, Settings};
+use crate::settings::{DEFAULT_MIN_ROUND_SIZE, Rule, Settings};
 
 /// The most rows that one session fetches and updates.
 pub const MAX_RATING_COUNT: usize = 300;
@@ -113,6 +114,12 @@ impl SessionInput<'_> {
     pub(crate) fn list_rows(&self) -> impl Iterator<Item = (u32, &Row)> {
         let rated_rows = self.ratings.iter().map(|rating| rating.row).zip(self.rated_rows);
         rated_rows.chain(self.cover_rows.iter().map(|(index, row)| (*index, row)))
+    }
+
+    /// Returns the most rows that any phone updates on this version. It depends only on co-signed facts.
+    pub fn get_max_row_count(&self, settings: &Settings) -> usize {
+        let is_limited = settings.rule == Rule::Ranking && settings.noise.is_none() && !self.is_first_epoch(settings);
+        if is_limited { MAX_SESSION_ROW_COUNT as usize } else { MAX_RATING_COUNT }
     }
 
     /// Returns whether the version is in the deployment's first epoch, in which every phone is new. A change of parameters

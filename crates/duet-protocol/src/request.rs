@@ -1,7 +1,8 @@
 //! The envelope in which a phone sends a fetch key or an update key.
 //!
 //! The encoding is the version byte, the header, the public share, the leader's sealed share, the helper's sealed share
-//! and the device's signature. Every length follows from the catalog size, so there are no length prefixes.
+//! and the device's signature. Every length follows from the catalog size, so there are no length prefixes. An upload has one of
+//! two lengths, because its key may be compact.
 //!
 //! An upload is followed by its check share: the part of the leader's secret share that only the checks need. It is neither
 //! relayed nor stored, and the signature covers its hash.
@@ -10,7 +11,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use duet_dpf::{Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
+use duet_dpf::{COMPACT_FORMAT_VERSION, Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
 
 use crate::codec::{WIRE_VERSION, check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
@@ -64,19 +65,19 @@ pub struct Request {
 }
 
 impl Request {
-    /// Returns the length of every request of `kind`, whose [`Deployment::get_key_catalog`] is `catalog`.
+    /// Returns the length of every request of `kind` but a compact upload. Its [`Deployment::get_key_catalog`] is `catalog`.
     pub fn get_length(catalog: &Catalog, kind: RequestKind) -> usize {
         Layout::new(catalog, kind).count_bytes()
     }
 
-    /// Returns the length of every upload without its check share.
-    pub fn get_stored_length(catalog: &Catalog) -> usize {
-        Layout::new(catalog, RequestKind::Upload).omit_check_share().count_bytes()
+    /// Returns the length, without its check share, of the upload at the start of `bytes`.
+    pub fn get_stored_length(catalog: &Catalog, bytes: &[u8]) -> usize {
+        Layout::for_stored_upload(catalog, bytes).count_bytes()
     }
 
-    /// Returns the bytes of an upload that hold its public share.
-    pub fn locate_update_share(catalog: &Catalog) -> Range<usize> {
-        PREFIX_BYTES..Layout::new(catalog, RequestKind::Upload).public_share_end
+    /// Returns the public share of `upload`, which has its [`Self::get_stored_length`].
+    pub fn get_update_share<'a>(catalog: &Catalog, upload: &'a [u8]) -> &'a [u8] {
+        &upload[PREFIX_BYTES..Layout::for_stored_upload(catalog, upload).public_share_end]
     }
 
     /// Seals and signs an update key that was trained on `base_version`. `keys` must have been verified.
@@ -167,18 +168,26 @@ impl Request {
 
     /// Checks the deployment, the version byte, the length and the kind.
     pub fn decode(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
-        Self::decode_layout(deployment, kind, Layout::new(deployment.get_key_catalog(kind), kind), bytes)
+        Self::decode_layout(deployment, kind, |layout| layout, bytes)
     }
 
     /// Like [`Self::decode`], for the result of [`Self::get_stored_bytes`].
     pub fn decode_stored(deployment: &Deployment, kind: RequestKind, bytes: Bytes) -> Result<Self, Error> {
-        let layout = Layout::new(deployment.get_key_catalog(kind), kind).omit_check_share();
-        Self::decode_layout(deployment, kind, layout, bytes)
+        Self::decode_layout(deployment, kind, Layout::omit_check_share, bytes)
     }
 
-    fn decode_layout(deployment: &Deployment, kind: RequestKind, layout: Layout, bytes: Bytes) -> Result<Self, Error> {
+    /// The length selects the layout, so that a damaged byte fails the signature and does not make the upload malformed.
+    fn decode_layout(
+        deployment: &Deployment,
+        kind: RequestKind,
+        adjust_layout: fn(Layout) -> Layout,
+        bytes: Bytes,
+    ) -> Result<Self, Error> {
         Self::check_prefix(deployment, &bytes)?;
-        let request = Self::parse(layout, bytes)?;
+        let catalog = deployment.get_key_catalog(kind);
+        let [layout, compact_layout] = [Layout::new(catalog, kind), Layout::new_compact(catalog)].map(adjust_layout);
+        let is_compact = kind == RequestKind::Upload && bytes.len() == compact_layout.count_bytes();
+        let request = Self::parse(if is_compact { compact_layout } else { layout }, bytes)?;
         if request.header.kind == kind { Ok(request) } else { Err(Error::WrongKind) }
     }
 
@@ -202,7 +211,7 @@ impl Request {
         &self.bytes[..self.layout.omit_check_share().count_bytes()]
     }
 
-    /// Returns the result of [`Self::locate_shared_levels`] for this request's geometry.
+    /// Returns the result of [`Self::locate_shared_levels`] for this request's geometry. It is empty in a compact upload.
     pub fn get_shared_levels(&self) -> Range<usize> {
         self.layout.levels_start..self.layout.levels_end
     }
@@ -212,6 +221,11 @@ impl Request {
         let (expected, actual) =
             (deployment.decode_row_count(self.header.deployment_id)?, record.get_geometry(deployment).row_count);
         if actual == expected { Ok(()) } else { Err(Error::WrongGeometry { expected, actual }) }
+    }
+
+    /// Returns whether this is an upload with a [compact](duet_dpf::generate_compact_update) key, which has no shared levels.
+    pub fn is_compact(&self) -> bool {
+        self.layout.is_compact
     }
 
     /// Returns the header.
@@ -303,7 +317,10 @@ impl Request {
             leader_key_id: keys.leader.value.id,
             helper_key_id: keys.helper.value.id,
         };
-        let layout = Layout::new(deployment.get_key_catalog(kind), kind);
+        let catalog = deployment.get_key_catalog(kind);
+        let is_compact =
+            kind == RequestKind::Upload && shares.public_share.len() == catalog.count_compact_public_bytes();
+        let layout = if is_compact { Layout::new_compact(catalog) } else { Layout::new(catalog, kind) };
         let length = layout.count_bytes();
         let mut bytes = encode(&header);
         bytes.reserve_exact(length - bytes.len());
@@ -387,6 +404,7 @@ struct Layout {
     /// The signature follows. An upload has the hash of its check share before it.
     signed_end: usize,
     check_share_bytes: usize,
+    is_compact: bool,
 }
 
 impl Layout {
@@ -400,7 +418,29 @@ impl Layout {
             let secret_bytes = catalog.fetch_secret_bytes();
             return Self::from_lengths(catalog.fetch_public_bytes(), secret_bytes, secret_bytes + size_of::<Secret>());
         }
-        let layout = Self::from_lengths(catalog.update_public_bytes(), ROOT_BYTES + size_of::<Secret>(), ROOT_BYTES);
+        Self::new_upload(catalog, catalog.update_public_bytes())
+    }
+
+    fn new_compact(catalog: &Catalog) -> Self {
+        let start = Request::locate_shared_levels(catalog).start;
+        Self {
+            levels_start: start,
+            levels_end: start,
+            is_compact: true,
+            ..Self::new_upload(catalog, catalog.count_compact_public_bytes())
+        }
+    }
+
+    /// The leader stores only uploads whose key has the version byte of its length.
+    fn for_stored_upload(catalog: &Catalog, bytes: &[u8]) -> Self {
+        match bytes.get(PREFIX_BYTES) {
+            Some(&COMPACT_FORMAT_VERSION) => Self::new_compact(catalog).omit_check_share(),
+            _ => Self::new(catalog, RequestKind::Upload).omit_check_share(),
+        }
+    }
+
+    fn new_upload(catalog: &Catalog, public_bytes: usize) -> Self {
+        let layout = Self::from_lengths(public_bytes, ROOT_BYTES + size_of::<Secret>(), ROOT_BYTES);
         Self {
             signed_end: layout.signed_end + size_of::<Digest>(),
             check_share_bytes: catalog.update_secret_bytes(Party::Leader) - ROOT_BYTES,
@@ -430,6 +470,7 @@ impl Layout {
             helper_share_end,
             signed_end: helper_share_end,
             check_share_bytes: 0,
+            is_compact: false,
         }
     }
 

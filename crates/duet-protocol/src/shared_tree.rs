@@ -15,7 +15,7 @@ define_bytes!(
 );
 
 impl Request {
-    /// Returns the bytes that hold the shared levels, in a request of either kind.
+    /// Returns the bytes that hold the shared levels, in a request of either kind but a compact upload.
     pub fn locate_shared_levels(catalog: &Catalog) -> Range<usize> {
         let Range { start, end } = catalog.locate_shared_levels();
         PREFIX_BYTES + start..PREFIX_BYTES + end

@@ -45,3 +45,12 @@ pub(crate) fn create_upload(deployment: &Deployment, version: u64) -> Request {
     bytes.resize(Request::get_length(deployment.get_catalog(), kind), 0);
     Request::decode(deployment, kind, bytes.into()).unwrap()
 }
+
+/// Does the same as [`create_upload`], with the length and the version byte of a compact key.
+pub(crate) fn create_compact_upload(deployment: &Deployment) -> Request {
+    let (catalog, upload) = (deployment.get_catalog(), create_upload(deployment, 0));
+    let mut bytes = upload.as_bytes().to_vec();
+    bytes.truncate(bytes.len() - catalog.update_public_bytes() + catalog.count_compact_public_bytes());
+    bytes[encode(upload.get_header()).len()] = duet_dpf::COMPACT_FORMAT_VERSION;
+    Request::decode(deployment, RequestKind::Upload, bytes.into()).unwrap()
+}

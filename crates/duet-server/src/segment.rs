@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use duet_dpf::Catalog;
 use duet_ledger::{MAX_SEGMENT_UPLOADS, SegmentId};
 use duet_protocol::{Deployment, LegacyUpload, Party, Payload, Request, RequestKind, SealingKeyId, hash_bytes};
 
@@ -46,25 +45,32 @@ impl Segment {
         Ok(Self { id: SegmentId { epoch, hash: hash_bytes(&bytes) }, bytes })
     }
 
-    /// Returns the offset of upload `index` in a new segment.
-    pub(crate) fn locate_upload(catalog: &Catalog, index: usize) -> usize {
-        PREFIX_BYTES + index * Request::get_stored_length(catalog)
+    /// Returns the offset of each of `uploads` in the segment that [`Self::new`] creates from them.
+    pub(crate) fn locate_uploads<'a>(uploads: impl Iterator<Item = &'a Request>) -> Vec<usize> {
+        let advance =
+            |end: &mut usize, upload: &Request| Some(std::mem::replace(end, *end + upload.get_stored_bytes().len()));
+        uploads.scan(PREFIX_BYTES, advance).collect()
     }
 
     /// Returns the encoding of each upload.
     pub fn split_uploads(&self, deployment: &Deployment) -> Result<Vec<Bytes>> {
-        let upload_bytes = match self.bytes.first() {
-            Some(1) => LegacyUpload::get_length(deployment.get_catalog()),
-            Some(2) => Request::get_version_2_upload_length(deployment.get_catalog()),
-            _ => Request::get_stored_length(deployment.get_catalog()),
-        };
-        let body = self.bytes.get(PREFIX_BYTES..).unwrap_or_default();
-        ensure!(
-            body.len().is_multiple_of(upload_bytes) && body.len() / upload_bytes <= MAX_SEGMENT_UPLOADS,
-            "the segment's body has {} bytes, expected at most {MAX_SEGMENT_UPLOADS} uploads of {upload_bytes} bytes",
-            body.len()
-        );
-        Ok(body.chunks(upload_bytes).map(|upload| self.bytes.0.slice_ref(upload)).collect())
+        let (catalog, mut uploads) = (deployment.get_catalog(), Vec::new());
+        let mut body = self.bytes.0.slice(PREFIX_BYTES.min(self.bytes.len())..);
+        while !body.is_empty() {
+            let upload_bytes = match self.bytes[0] {
+                1 => LegacyUpload::get_length(catalog),
+                2 => Request::get_version_2_upload_length(catalog),
+                _ => Request::get_stored_length(catalog, &body),
+            };
+            ensure!(uploads.len() < MAX_SEGMENT_UPLOADS, "the segment has more than {MAX_SEGMENT_UPLOADS} uploads");
+            ensure!(
+                upload_bytes <= body.len(),
+                "the segment's last upload has {} bytes, expected {upload_bytes}",
+                body.len()
+            );
+            uploads.push(body.split_to(upload_bytes));
+        }
+        Ok(uploads)
     }
 
     /// Decodes one element of [`Self::split_uploads`].
@@ -89,16 +95,20 @@ impl StoredUpload {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::{create_deployment, create_upload};
+    use crate::fixture::{create_compact_upload, create_deployment, create_upload};
 
     #[test]
     fn a_received_segment_has_the_same_id_and_uploads() {
         let deployment = create_deployment();
-        let uploads = [0, 1, 2].map(|version| create_upload(&deployment, version));
+        let uploads =
+            [create_compact_upload(&deployment), create_upload(&deployment, 1), create_compact_upload(&deployment)];
         let segment = Segment::new(7, &uploads);
         let received = Segment::from_bytes(segment.bytes).unwrap();
         assert_eq!((received.id, received.id.epoch), (segment.id, 7));
         assert!(received.split_uploads(&deployment).unwrap().iter().eq(uploads.iter().map(Request::get_stored_bytes)));
+        for (offset, upload) in Segment::locate_uploads(uploads.iter()).into_iter().zip(&uploads) {
+            assert!(received.bytes[offset..].starts_with(upload.get_stored_bytes()), "offset={offset}");
+        }
         assert_ne!(Segment::new(7, &uploads).id, segment.id, "a retry must be a new segment");
     }
 

@@ -35,17 +35,27 @@ pub(super) struct Draft {
     pending: PendingUpdate,
 }
 
+/// How an update's key is generated.
+#[expect(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
+pub(super) enum KeySource {
+    /// It extends the tree of the session's fetch, or a new one.
+    Tree(Option<SessionTree>),
+    /// Every update on its base version fits in a compact key.
+    Compact,
+}
+
 impl Draft {
     pub(super) fn new(
         catalog: &Catalog,
-        tree: Option<SessionTree>,
+        source: KeySource,
         mut rows: Vec<(u32, Row)>,
         pending: PendingUpdate,
     ) -> Result<Self, Error> {
         let rng = &mut create_secret_rng();
-        let (shares, dropped_rows) = match tree {
-            Some(tree) => tree.generate_update(&rows, rng)?,
-            None => duet_dpf::generate_update(catalog, &rows, rng)?,
+        let (shares, dropped_rows) = match source {
+            KeySource::Tree(Some(tree)) => tree.generate_update(&rows, rng)?,
+            KeySource::Tree(None) => duet_dpf::generate_update(catalog, &rows, rng)?,
+            KeySource::Compact => duet_dpf::generate_compact_update(catalog, &rows, rng)?,
         };
         rows.retain(|(row, _)| !dropped_rows.contains(row));
         Ok(Self { shares, rows: Some(rows), dropped_rows, pending })
@@ -208,7 +218,8 @@ mod tests {
     #[test]
     fn shares_that_differ_from_their_sealed_copy_or_from_the_rows_are_a_transient_error() {
         let catalog = duet_dpf::Catalog::new(5000, [1; 32]).unwrap();
-        let mut draft = Draft::new(&catalog, None, vec![(7, [1; _])], PendingUpdate::default()).unwrap();
+        let mut draft =
+            Draft::new(&catalog, KeySource::Tree(None), vec![(7, [1; _])], PendingUpdate::default()).unwrap();
         let intact_share = draft.shares.public_share.clone();
         draft.verify_shares(&catalog, &intact_share).unwrap();
         let damaged_share = Vec::from_iter(intact_share.iter().map(|byte| byte ^ 4));

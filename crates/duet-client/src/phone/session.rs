@@ -8,7 +8,7 @@ use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
 use super::opt_out::check_consent;
-use super::outbox::Draft;
+use super::outbox::{Draft, KeySource};
 use super::validation::{check_row_indices, validate_ratings};
 use super::{FetchedTree, Phone, PreparedUpload, create_secret_rng, wait_for_deadline};
 use crate::retry::Backoff;
@@ -227,7 +227,9 @@ impl Phone {
             };
             let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
             let update = train(&settings, participation, input, &mut rng);
-            Draft::new(catalog, tree, update.rows, update.pending)
+            let is_compact = input.get_max_row_count(&settings) <= duet_dpf::MAX_COMPACT_ROWS;
+            let source = if is_compact { KeySource::Compact } else { KeySource::Tree(tree) };
+            Draft::new(catalog, source, update.rows, update.pending)
         });
         upload.await
     }

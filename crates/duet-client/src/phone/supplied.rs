@@ -4,7 +4,7 @@ use duet_dpf::{Catalog, KeyShares, SessionTree};
 use duet_model::{PendingUpdate, Rule};
 use duet_protocol::{Geometry, MutableParameters, Party, UploadId, Version};
 
-use super::outbox::Draft;
+use super::outbox::{Draft, KeySource};
 use super::{FetchedTree, Phone, PreparedUpload, TrainingInput};
 use crate::{Error, Row};
 
@@ -73,7 +73,8 @@ impl Phone {
         tree: FetchedTree,
         rows: Vec<(u32, Row)>,
     ) -> Result<PreparedUpload, Error> {
-        let create_draft = move |catalog: &Catalog, tree| Draft::new(catalog, tree, rows, PendingUpdate::default());
+        let create_draft =
+            move |catalog: &Catalog, tree| Draft::new(catalog, KeySource::Tree(tree), rows, PendingUpdate::default());
         self.prepare_supplied_update(base, tree, create_draft).await
     }
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use duet_client::*;
-use duet_model::{Listener, Participation, SessionInput, select_rows, train};
+use duet_model::{Listener, Participation, Rule, SessionInput, Settings, select_rows, train};
 use duet_protocol::RequestKind;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -354,4 +354,24 @@ async fn a_phone_accepts_neither_an_older_index_nor_one_that_only_the_leader_sig
     assert!(matches!(get_path(4, false).await, Err(Error::InvalidResponse { .. })));
     assert!(matches!(get_path(6, true).await, Err(Error::InvalidResponse { .. })));
     assert_eq!(get_path(5, false).await.unwrap(), path);
+}
+
+#[tokio::test]
+async fn a_ranking_upload_is_compact_after_the_first_epoch_whatever_the_ratings() {
+    for (rule, expected) in [(Rule::Ranking, [false, false, true]), (Rule::BuiltIn, [false; 3])] {
+        let cluster =
+            MockCluster::start_with_settings(1, Settings { rule, rounds_per_epoch: 2, ..Settings::default() });
+        for is_compact in expected {
+            let mut sent_bytes = Vec::new();
+            for rating_count in [0, 1, 20] {
+                let (mut phone, log) = cluster.create_phone();
+                phone.run_session(&create_ratings(rating_count)).await.unwrap();
+                assert_eq!(cluster.lock().list_requests(RequestKind::Upload).last().unwrap().is_compact(), is_compact);
+                let [attempt] = &log.list_attempts(RequestKind::Upload)[..] else { panic!("expected one attempt") };
+                sent_bytes.push(attempt.sent_bytes);
+            }
+            assert_eq!(sent_bytes, [sent_bytes[0]; 3], "{rule:?}, is_compact={is_compact}");
+            cluster.lock().publish_version();
+        }
+    }
 }

@@ -15,6 +15,7 @@ mod update;
 
 pub(crate) use self::index::TrackIndex;
 pub use self::policy::MAX_RANKING_SIGNAL_SHARE;
+pub(crate) use self::policy::MAX_SESSION_ROW_COUNT;
 pub use self::retrieval::*;
 pub use self::update::MAX_RANKING_RATING_COUNT;
 pub(crate) use self::update::RankingRule;

@@ -7,7 +7,7 @@ use crate::settings::SAFE_RANKING_ROUND_SIZE;
 /// The share of a contribution's energy that is signal. It is halved below [`SAFE_RANKING_ROUND_SIZE`].
 pub const MAX_RANKING_SIGNAL_SHARE: f32 = 0.05;
 /// The most rows of a session after the bootstrap. Each needs [`SAFE_RANKING_ROUND_SIZE`] more devices in a round.
-const MAX_SESSION_ROW_COUNT: u32 = 4;
+pub(crate) const MAX_SESSION_ROW_COUNT: u32 = 4;
 /// The cover rows in the smallest round, for each row that a session may send. They hide the few phones that have ratings
 /// left to send, so they continue for life.
 const ROUND_COVER_ROW_COUNT: f32 = 250.0;

@@ -28,6 +28,7 @@ impl Load {
             phone_count == 0 || updates.source != UpdateSource::Rule,
             "keys can be generated in advance only for an updates.source other than \"rule\""
         );
+        ensure!(phone_count == 0 || !updates.compact, "keys cannot be generated in advance with updates.compact");
         let (key, deployment) = (FingerprintKey::new(seed), self.connection.get_current_deployment());
         let generate = |index| {
             let phone = PhoneId(self.shard.index + index * self.shard.count);

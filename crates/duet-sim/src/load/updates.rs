@@ -65,6 +65,14 @@ impl Load {
         } else {
             draw_rows(updates, rated_rows, &mut rng)
         };
+        if updates.compact && !plan.has_hostile_values && !plan.has_false_checksum {
+            let (mut rows, sent_count) = (rows, duet_dpf::MAX_COMPACT_ROWS.min(input.ratings.len()));
+            let (shares, dropped_rows) =
+                duet_dpf::generate_compact_update(&create_catalog()?, &rows[..sent_count], &mut rand::rng())?;
+            rows[sent_count..].iter_mut().for_each(|(_, lanes)| *lanes = [0; LANE_COUNT]);
+            let upload_id = phone.prepare_shares(version, shares).await?;
+            return get_complete_rows(PreparedUpload { upload_id, rows, dropped_rows });
+        }
         if !plan.has_false_checksum {
             return get_complete_rows(match plan.has_hostile_values {
                 true => phone.prepare_rows(version, rows).await?,
@@ -134,7 +142,7 @@ mod tests {
 
     #[test]
     fn gaussian_rows_have_the_mean_the_deviation_and_two_counts() {
-        let updates = Updates { source: UpdateSource::Gaussian, lane_mean: -3.0, lane_deviation: 7.0 };
+        let updates = Updates { source: UpdateSource::Gaussian, lane_mean: -3.0, lane_deviation: 7.0, compact: false };
         let mut rng = create_rng(1, Stream::Sessions, 0);
         let rows: Vec<Row> = (0..20_000).map(|_| draw_gaussian_row(&updates, &mut rng)).collect();
         assert!(rows.iter().all(|row| row[65..] == [1, 1, 0]));

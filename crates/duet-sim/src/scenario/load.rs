@@ -48,6 +48,8 @@ pub struct Updates {
     pub lane_mean: f64,
     /// For [`UpdateSource::Gaussian`], the standard deviation of a lane.
     pub lane_deviation: f64,
+    /// Sends only the first rated rows, in a compact key, as the ranking rule does after the first epoch.
+    pub compact: bool,
 }
 
 /// A source of update values. All but the training rule update every rated row.
@@ -148,6 +150,10 @@ impl Ratings {
 
 impl Updates {
     pub(super) fn validate(&self) -> Result<()> {
+        ensure!(
+            !self.compact || self.source != UpdateSource::Rule,
+            "updates.compact requires a source other than \"rule\""
+        );
         check_range("updates.lane_mean", self.lane_mean, i32::MIN.into(), i32::MAX.into())?;
         check_range("updates.lane_deviation", self.lane_deviation, 0.0, i32::MAX.into())
     }

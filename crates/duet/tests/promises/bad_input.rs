@@ -260,7 +260,7 @@ fn sign_request(cluster: &TestCluster, key: &SigningKey, mut bytes: Vec<u8>) -> 
     let deployment = cluster.nodes.get_deployment();
     let decode = |bytes: &[u8]| Request::decode(deployment, RequestKind::Upload, bytes.to_vec().into()).unwrap();
     let public_share_end = encode(decode(&bytes).get_header()).len() + deployment.get_catalog().update_public_bytes();
-    let check_share = bytes.split_off(Request::get_stored_length(deployment.get_catalog()));
+    let check_share = bytes.split_off(Request::get_stored_length(deployment.get_catalog(), &bytes));
     bytes.truncate(bytes.len() - size_of::<Signature>());
     let (prefix, sealed_shares) = bytes.split_at(public_share_end);
     let message_id = hash_value(Domain::Message, &hash_bytes(prefix));

@@ -23,6 +23,7 @@ test_scenarios! {
     both_operators_killed,
     broken_links,
     catalog_growth,
+    compact_keys,
     corrupt_files,
     cross_operator_links,
     differential_privacy,

@@ -102,7 +102,7 @@ impl LeaseRecords {
 
     /// Returns where the helper has the levels of `upload`, at most once. A phone can reuse a nonce for other levels.
     pub(in crate::worker) fn take_location(&self, catalog: &Catalog, upload: &Request) -> Option<LeaseLocation> {
-        let lease = self.remove_lease(upload.get_tree_id(catalog))?;
+        let lease = self.remove_lease(upload.get_tree_id(catalog)).filter(|_| !upload.is_compact())?;
         let is_suspended = self.suspended_until.lock().is_some_and(|end_time| Instant::now() < end_time);
         (!is_suspended && Lease::new(catalog, upload, lease.location) == lease).then_some(lease.location)
     }
@@ -125,7 +125,7 @@ mod tests {
     use tokio::time::advance;
 
     use super::*;
-    use crate::fixture::{create_deployment, create_upload};
+    use crate::fixture::{create_compact_upload, create_deployment, create_upload};
 
     #[tokio::test(start_paused = true)]
     async fn a_full_store_grants_no_lease_until_one_is_taken_or_expires() {
@@ -161,6 +161,11 @@ mod tests {
         record_lease();
         let other_request = Request::decode(&deployment, RequestKind::Upload, bytes.into()).unwrap();
         assert_eq!(records.take_location(catalog, &other_request), None);
+
+        let compact_request = create_compact_upload(&deployment);
+        assert_eq!(compact_request.get_tree_id(catalog), request.get_tree_id(catalog));
+        record_lease();
+        assert_eq!(records.take_location(catalog, &compact_request), None);
 
         record_lease();
         advance(USABLE_DURATION).await;

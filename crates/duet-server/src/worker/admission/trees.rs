@@ -86,7 +86,11 @@ impl TreeCache {
         let find_omitted_bytes = || {
             let entry = self.entries.lock().remove_entry(token.get_subject())?;
             let body_length = parse_header(headers, CONTENT_LENGTH.as_str())?;
-            let length = Request::get_length(catalog, RequestKind::Upload).checked_sub(body_length)?;
+            let length = match entry.kind {
+                RequestKind::Upload => Request::locate_shared_levels(catalog).start + entry.bytes.len(),
+                _ => Request::get_length(catalog, RequestKind::Upload),
+            };
+            let length = length.checked_sub(body_length)?;
             let is_match = parse_header(headers, TREE_HEADER) == Some(entry.id)
                 && token.authorize_key(&entry.device_key).is_ok()
                 && length <= entry.bytes.len();
@@ -131,8 +135,11 @@ fn insert_bytes(body: Body, mut offset: usize, mut insertion: Bytes) -> Body {
 mod tests {
     use std::convert::Infallible;
 
+    use duet_protocol::token::{issue_token, verify_token};
+    use duet_protocol::{Secret, SigningKey};
+
     use super::*;
-    use crate::fixture::{create_deployment, create_upload};
+    use crate::fixture::{create_compact_upload, create_deployment, create_upload};
 
     #[tokio::test]
     async fn the_insertion_is_at_its_offset_however_the_body_is_divided() {
@@ -144,6 +151,22 @@ mod tests {
                 expected.insert_str(offset, "XY");
             }
             assert_eq!(axum::body::to_bytes(body, 100).await.unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_refused_upload_of_either_size_is_completed_from_its_head() {
+        let (deployment, issuer) = (create_deployment(), SigningKey::from_seed(&Secret([1; 32])));
+        let text = issue_token(&issuer, "device", &PublicKey::default(), 0);
+        let token = verify_token(&[issuer.get_public_key().into()], &text, Duration::ZERO).unwrap();
+        let (catalog, cache) = (deployment.get_catalog(), TreeCache::new(1 << 20));
+        for request in [create_upload(&deployment, 0), create_compact_upload(&deployment)] {
+            cache.insert_request(catalog, token.get_subject(), &request);
+            let (head, mut headers) = (request.as_bytes().slice(..request.get_shared_levels().start), HeaderMap::new());
+            headers.insert(CONTENT_LENGTH, head.len().into());
+            headers.insert(TREE_HEADER, request.get_tree_id(catalog).to_string().try_into().unwrap());
+            let body = cache.complete_body(catalog, &token, &headers, head.into()).unwrap();
+            assert!(axum::body::to_bytes(body, usize::MAX).await.unwrap() == request.as_bytes());
         }
     }
 

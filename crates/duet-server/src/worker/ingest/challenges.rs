@@ -89,7 +89,7 @@ impl Ingest {
                 shares.len()
             );
             let keys = shares.par_iter().zip(uploads).map(|(share, upload)| {
-                let public_share = &upload[Request::locate_update_share(catalog)];
+                let public_share = Request::get_update_share(catalog, &upload);
                 share
                     .as_ref()
                     .map(|(_, share)| share.decode_key(evaluator.get_range(), party, public_share))

@@ -43,10 +43,10 @@ impl Ingest {
     fn omit_levels(&self, mut relay: RelaySegment, jobs: &[Job]) -> RelaySegment {
         let catalog = self.identity.deployment.get_catalog();
         let levels = Request::locate_shared_levels(catalog);
-        for (index, job) in jobs.iter().enumerate().rev() {
+        let offsets = Segment::locate_uploads(jobs.iter().map(|job| &job.request));
+        for (job, offset) in jobs.iter().zip(offsets).rev() {
             let location = self.admission.lease_records.take_location(catalog, &job.request);
             if let Some(location) = location.filter(|location| self.network.is_healthy(Side::Peer, location.holder)) {
-                let offset = Segment::locate_upload(catalog, index);
                 relay.continuations.push((location, Payload(relay.segment.0.split_off(offset + levels.end))));
                 relay.segment.0.truncate(offset + levels.start);
             }
