@@ -9,17 +9,15 @@ use crate::field::{multiply, reduce};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{ComputeWeights, EvaluateProof};
 use crate::memory_checksum::{sum_parts, sum_serialized, sum_words};
-use crate::prg::{Block, context, derive_bytes};
+use crate::prg::{Block, context, derive_bytes, derive_key};
 use crate::proof::DEGREE;
 use crate::range::Comparison;
-use crate::{Backend, Error, Party, RangeAnswer, RangeChoices, UpdateKey};
+use crate::update::KeySecrets;
+use crate::{Backend, Error, Party, RangeAnswer, RangeChallenge, RangeChoices};
 
 /// The secret point at which proofs are tested, with its table of 8 bytes for each row of a range. Phones must never learn it.
 pub struct Challenge {
-    /// Combines the low and the high half of a state.
-    folding_coefficient: u64,
-    /// The point `z` to the powers 0 through [`DEGREE`].
-    powers: Vec<u64>,
+    pub(crate) point: ChallengePoint,
     positions: Range<usize>,
     /// Two weights in each block.
     weights: MappedBlocks,
@@ -30,16 +28,11 @@ pub struct Challenge {
 impl Challenge {
     pub(crate) fn derive(verify_key: &[u8; 32], rows: Range<u32>, backend: Backend) -> Self {
         let (positions, row_count) = (rows.start as usize..rows.end as usize, rows.len());
-        let mut elements = [0_u64; 2];
-        derive_bytes(context::CHALLENGE, &[verify_key], bytemuck::bytes_of_mut(&mut elements));
-        // The top bit keeps the point distinct from every row index.
-        let point = elements[0] | 1 << 63;
-        let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
+        let point = ChallengePoint::derive(verify_key);
         let mut weights = MappedBlocks::default();
         let row_weights = &mut bytemuck::cast_slice_mut(weights.reserve(row_count.div_ceil(2)))[..row_count];
-        backend.run_kernel(ComputeWeights { point, first_row: positions.start, weights: row_weights });
-        let challenge =
-            Self { folding_coefficient: elements[1], powers, positions: positions.clone(), weights, checksum: 0 };
+        backend.run_kernel(ComputeWeights { point: point.powers[1], first_row: positions.start, weights: row_weights });
+        let challenge = Self { point, positions: positions.clone(), weights, checksum: 0 };
         Self { checksum: challenge.compute_checksum(challenge.sum_weights(positions)), ..challenge }
     }
 
@@ -54,23 +47,18 @@ impl Challenge {
     }
 
     fn compute_checksum(&self, weight_sum: u64) -> u64 {
-        sum_parts([&[self.folding_coefficient, weight_sum][..], &self.powers].map(bytemuck::cast_slice))
+        sum_parts([&[self.point.folding_coefficient, weight_sum][..], &self.point.powers].map(bytemuck::cast_slice))
     }
 
     /// Returns the challenge's arrays, so that a test can simulate a hardware error.
     #[cfg(test)]
     pub(crate) fn list_arrays_mut(&mut self) -> [&mut [u8]; 2] {
         let weights = bytemuck::cast_slice_mut(&mut self.weights[..self.positions.len().div_ceil(2)]);
-        [bytemuck::cast_slice_mut(&mut self.powers), weights]
+        [bytemuck::cast_slice_mut(&mut self.point.powers), weights]
     }
 
     pub(crate) fn get_rows(&self) -> Range<u32> {
         self.positions.start as u32..self.positions.end as u32
-    }
-
-    /// Returns the point and the folding coefficient.
-    pub(crate) fn get_elements(&self) -> [u64; 2] {
-        [self.powers[1], self.folding_coefficient]
     }
 
     /// Returns `1 / (z - position)` for each two sibling leaves from `first_position`. A last leaf beyond the catalog has
@@ -84,11 +72,36 @@ impl Challenge {
     /// `leaf_sums` are the unreduced sums of the low and the high halves of the leaf states times their weights,
     /// with the terms that the proof's `sibling_products` cancels.
     pub(crate) fn fold_leaf_sums(&self, leaf_sums: [Block; 2]) -> u64 {
-        self.fold_halves(leaf_sums.map(reduce))
+        self.point.fold_halves(leaf_sums.map(reduce))
+    }
+}
+
+/// The part of a [`Challenge`] that depends on no row.
+pub(crate) struct ChallengePoint {
+    /// Combines the low and the high half of a state.
+    folding_coefficient: u64,
+    /// The point `z` to the powers 0 through [`DEGREE`].
+    powers: Vec<u64>,
+}
+
+impl ChallengePoint {
+    pub(crate) fn derive(verify_key: &[u8; 32]) -> Self {
+        let mut elements = [0_u64; 2];
+        derive_bytes(context::CHALLENGE, &[verify_key], bytemuck::bytes_of_mut(&mut elements));
+        // The top bit keeps the point distinct from every row index.
+        let point = elements[0] | 1 << 63;
+        let powers = std::iter::successors(Some(1), |&power| Some(multiply(power, point))).take(DEGREE + 1).collect();
+        Self { folding_coefficient: elements[1], powers }
     }
 
-    pub(crate) fn evaluate_proof(&self, backend: Backend, key: &UpdateKey) -> ProofTerms {
-        let (is_leader, proof) = (key.party == Party::Leader, &key.load_proof());
+    /// Identifies this challenge together with `range_challenge`.
+    pub(crate) fn derive_id(&self, range_challenge: &RangeChallenge) -> [u8; 16] {
+        let elements = [self.powers[1], self.folding_coefficient];
+        derive_key(context::CHECK_ID, &[bytemuck::bytes_of(&elements), &range_challenge.get_fingerprint()].concat())
+    }
+
+    pub(crate) fn evaluate_proof(&self, backend: Backend, secrets: KeySecrets) -> ProofTerms {
+        let (is_leader, proof) = (secrets.party == Party::Leader, &secrets.load_proof());
         let (numerators, denominator) = backend.run_kernel(EvaluateProof { proof, powers: &self.powers });
         let (leading_term, triple) = (if is_leader { self.powers[DEGREE] } else { 0 }, proof.triple);
         let masked_factors =
@@ -108,7 +121,7 @@ impl fmt::Debug for Challenge {
 }
 
 /// The fields of a [`CheckState`] in the sparsity check, without the sum over the leaves.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 pub(crate) struct ProofTerms {
     is_leader: bool,
     masked_factors: [u64; 2],

@@ -72,7 +72,7 @@ pub use fetch::{
 pub use huge_pages::map_huge_pages;
 pub use kernels::Backend;
 pub use memory_pool::MemoryPool;
-pub use partial_check::PartialCheck;
+pub use partial_check::{KeyTerms, PartialCheck};
 pub use range::{CheckedRows, RangeAnswer, RangeChallenge, RangeChoices, RangeLimits, Verdict};
 pub use sections::get_default_section_rows;
 pub use serving::{SERVING_ROW_BYTES, ServingRow, ServingTable, serve_row};

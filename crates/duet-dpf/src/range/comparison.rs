@@ -17,7 +17,8 @@ use super::transfers::{
 use super::{RangeChallenge, RangeLimits};
 use crate::error::check_length;
 use crate::prg::{Block, Cipher, context, derive_bytes};
-use crate::{Error, Party, UpdateKey};
+use crate::update::KeySecrets;
+use crate::{Error, Party};
 
 const MODULUS: u32 = RESIDUE_COUNT as u32;
 const CHOICE_BITS: usize = 2;
@@ -66,7 +67,7 @@ enum Domain {
 }
 
 /// The inputs of a [`Comparison`] that depend on no leaf.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize)]
 pub(crate) struct ComparisonInputs {
     is_leader: bool,
     limits: Option<RangeLimits>,
@@ -77,16 +78,16 @@ pub(crate) struct ComparisonInputs {
 }
 
 impl ComparisonInputs {
-    pub(crate) fn new(challenge: &RangeChallenge, key: &UpdateKey) -> Self {
+    pub(crate) fn new(challenge: &RangeChallenge, key: KeySecrets) -> Self {
         let (mut upload_secret, is_leader) = ([0; 32], key.party == Party::Leader);
-        derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.get_leaf_nonce()], &mut upload_secret);
+        derive_bytes(context::UPLOAD_SECRET, &[&challenge.seed, key.leaf_nonce], &mut upload_secret);
         let key_offsets = if is_leader && challenge.has_limits() { key.get_transfer_offsets() } else { &[] };
         Self {
             is_leader,
             limits: challenge.limits,
             fingerprint: challenge.get_fingerprint(),
             upload_secret,
-            transfer_seed: derive_transfer_seed(key.get_leaf_nonce(), key.get_root()),
+            transfer_seed: derive_transfer_seed(key.leaf_nonce, key.root),
             key_offsets: bytemuck::pod_collect_to_vec(key_offsets),
         }
     }

@@ -15,7 +15,7 @@ use crate::memory_checksum::sum_words;
 use crate::partial_check::RangeTerms;
 use crate::pool::Pool;
 use crate::prg::{Block, context, derive_key};
-use crate::range::{BucketSums, ComparisonInputs, Projections};
+use crate::range::{BucketSums, Projections};
 use crate::{Backend, Challenge, Error, PartialCheck, RangeChallenge, Sign};
 
 /// No thread can take over a part of a task, so with long tasks the others would wait for one that is preempted.
@@ -114,17 +114,14 @@ impl Batch<'_> {
                 }
             }
             let (sparsity, rows) = (challenges.sparsity, challenges.sparsity.get_rows());
-            let (elements, is_first) = (sparsity.get_elements(), rows.start == 0);
-            let id_parts =
-                [bytemuck::bytes_of(&elements), &challenge.get_fingerprint(), key.get_leaf_nonce(), key.get_root()];
+            let is_first = rows.start == 0;
             let state = PartialCheck::new(RangeTerms {
                 rows,
                 catalog_row_count: challenge.get_row_count() as u32,
-                check_id: derive_key(context::CHECK_ID, &id_parts.concat()),
+                challenge_id: sparsity.point.derive_id(challenge),
+                key_id: derive_key(context::CHECK_ID, &[*key.get_leaf_nonce(), *key.get_root()].concat()),
                 leaf_sum: sparsity.fold_leaf_sums(leaf_sums),
                 projections: sums.as_ref().map(|sums| Projections::new(challenge, sums, is_first)).unwrap_or_default(),
-                key_terms: is_first
-                    .then(|| (sparsity.evaluate_proof(backend, key), ComparisonInputs::new(challenge, key))),
             });
             let is_consistent = sums.as_ref().is_none_or(BucketSums::is_consistent);
             is_consistent.then_some(state).ok_or(Error::DamagedMemory("the range check's sums"))

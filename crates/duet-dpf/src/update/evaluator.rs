@@ -10,8 +10,8 @@ use super::{Accumulator, Layout, UpdateKey};
 use crate::kernels::{GroupFormat, KeyKind};
 use crate::memory_pool::MemoryPool;
 use crate::{
-    Backend, Catalog, CatalogRange, Challenge, CheckState, Error, PartialCheck, RangeChallenge, Row, RowTotal, Sign,
-    UPDATE_BATCH_SIZE, Width,
+    Backend, Catalog, CatalogRange, Challenge, CheckState, Error, KeyTerms, PartialCheck, RangeChallenge, Row,
+    RowTotal, Sign, UPDATE_BATCH_SIZE, Width,
 };
 
 /// Evaluates update keys over the rows of one range, or of a whole catalog. Build it once and share it between threads.
@@ -119,14 +119,20 @@ impl Evaluator {
         add_keys(&current_keys, accumulator)
     }
 
-    /// Like [`check_range`](Self::check_range), for an evaluator of the whole catalog.
+    /// Like [`check_range`](Self::check_range), for an evaluator of the whole catalog and keys with their whole secret shares.
     pub fn check_keys(
         &self,
         challenge: &Challenge,
         keys: &[(&UpdateKey, &RangeChallenge)],
         accumulator: Option<&mut Accumulator>,
     ) -> Result<Vec<CheckState>, Error> {
-        self.check_range(challenge, keys, accumulator)?.chunks(1).map(CheckState::combine).collect()
+        let compute_terms = |(key, range_challenge): &(&UpdateKey, &RangeChallenge)| {
+            KeyTerms::compute(self.backend, key.get_secrets(), &challenge.point, range_challenge)
+        };
+        // `check_range` then verifies the checksums of the keys and of the challenges.
+        let key_terms = Vec::from_iter(keys.iter().map(compute_terms));
+        let parts = self.check_range(challenge, keys, accumulator)?;
+        key_terms.iter().zip(parts.chunks(1)).map(|(terms, parts)| CheckState::combine(terms, parts)).collect()
     }
 
     /// Computes the range's terms in both checks of each key, and adds its share to `accumulator`, in one expansion of each tree on the current
@@ -136,8 +142,7 @@ impl Evaluator {
     /// As for [`accumulate`](Self::accumulate).
     ///
     /// # Panics
-    /// If the layout of `accumulator` does not select every row, or a key has format version 2. The range with row 0
-    /// also needs the leader's whole secret share, which [`UpdateKey::decode_stored`] does not take.
+    /// If the layout of `accumulator` does not select every row, or a key has format version 2.
     pub fn check_range(
         &self,
         challenge: &Challenge,
@@ -146,8 +151,7 @@ impl Evaluator {
     ) -> Result<Vec<PartialCheck>, Error> {
         self.assert_rows("challenge", challenge.get_rows());
         for (key, range_challenge) in keys {
-            let can_check = if self.range.rows().start == 0 { key.has_correlations() } else { !key.is_version_2() };
-            assert!(can_check, "a stored key without its proof or its transfers cannot be checked");
+            assert!(!key.is_version_2(), "a key of format version 2 cannot be checked");
             assert_eq!(
                 range_challenge.get_row_count(),
                 self.catalog().row_count() as usize,

@@ -48,7 +48,7 @@ impl UpdateKey {
         decode_header(version, public_share, Self::get_format(catalog, version).0).map(drop)
     }
 
-    /// Decodes a key that can be summed and not checked: one whose secret share is only its root, or one of format version 2.
+    /// Decodes a key without what [`KeyTerms`](crate::KeyTerms) needs: one whose secret share is only its root, or one of format version 2.
     pub fn decode_stored(
         catalog: &Catalog,
         party: Party,
@@ -142,29 +142,16 @@ impl UpdateKey {
         }
     }
 
-    pub(crate) fn load_proof(&self) -> Proof {
-        match self.party {
-            Party::Leader => bytemuck::pod_read_unaligned(&self.get_correlations()[..PROOF_BYTES]),
-            Party::Helper => Proof::derive_helper_share(self.get_leaf_nonce(), self.get_root()),
-        }
+    /// Panics unless the key was decoded with its whole secret share.
+    pub(crate) fn get_secrets(&self) -> KeySecrets<'_> {
+        let correlations = &self.bytes[self.tree_range.end + size_of::<Nonce>()..];
+        let is_complete = !self.is_version_2() && (self.party == Party::Helper || !correlations.is_empty());
+        assert!(is_complete, "a stored key without its proof or its transfers cannot be checked");
+        KeySecrets { party: self.party, root: self.get_root(), leaf_nonce: self.get_leaf_nonce(), correlations }
     }
 
     pub(crate) fn is_version_2(&self) -> bool {
         self.version == PREVIOUS_VERSION
-    }
-
-    pub(crate) fn has_correlations(&self) -> bool {
-        !self.is_version_2() && (self.party == Party::Helper || !self.get_correlations().is_empty())
-    }
-
-    /// Only the leader has them.
-    pub(crate) fn get_transfer_offsets(&self) -> &[u8] {
-        &self.get_correlations()[PROOF_BYTES..]
-    }
-
-    /// Returns the secret share after its root.
-    fn get_correlations(&self) -> &[u8] {
-        &self.bytes[self.tree_range.end + size_of::<Nonce>()..]
     }
 
     pub(crate) fn get_root(&self) -> &Seed {
@@ -173,6 +160,45 @@ impl UpdateKey {
 
     pub(crate) fn get_leaf_nonce(&self) -> &Nonce {
         self.bytes[self.tree_range.end..].first_chunk().expect("the leaves' nonce follows the tree")
+    }
+}
+
+/// What the checks need of a key besides its leaves.
+#[derive(Clone, Copy)]
+pub(crate) struct KeySecrets<'a> {
+    pub(crate) party: Party,
+    pub(crate) root: &'a Seed,
+    pub(crate) leaf_nonce: &'a Nonce,
+    /// The secret share after its root.
+    correlations: &'a [u8],
+}
+
+impl<'a> KeySecrets<'a> {
+    /// Fails if [`UpdateKey::decode`] does.
+    pub(crate) fn decode(
+        catalog: &Catalog,
+        party: Party,
+        public_share: &'a [u8],
+        secret_share: &'a [u8],
+    ) -> Result<Self, Error> {
+        let version = get_current_version(public_share);
+        let (public_bytes, packing) = UpdateKey::get_format(catalog, version);
+        let (_, body) = decode_header(version, public_share, public_bytes)?;
+        let leaf_nonce = body[catalog.update_shape().count_packed_bytes(packing)..].first_chunk();
+        let (root, correlations) = decode_root(secret_share, catalog.update_secret_bytes(party))?;
+        Ok(Self { party, root, leaf_nonce: leaf_nonce.expect("the leaves' nonce follows the tree"), correlations })
+    }
+
+    pub(crate) fn load_proof(&self) -> Proof {
+        match self.party {
+            Party::Leader => bytemuck::pod_read_unaligned(&self.correlations[..PROOF_BYTES]),
+            Party::Helper => Proof::derive_helper_share(self.leaf_nonce, self.root),
+        }
+    }
+
+    /// Only the leader has them.
+    pub(crate) fn get_transfer_offsets(&self) -> &'a [u8] {
+        &self.correlations[PROOF_BYTES..]
     }
 }
 

@@ -18,6 +18,7 @@ pub(crate) use basis::{BASIS_BYTES, BasisSolver};
 pub use evaluator::Evaluator;
 pub(crate) use forests::{GRAPH_COUNT, assign_payloads, list_free_trees};
 pub use generate::{corrupt_update, generate_compact_update, generate_update, generate_update_from_totals};
+pub(crate) use key::KeySecrets;
 pub use key::UpdateKey;
 pub use layout::Layout;
 pub use legacy::LegacyUpdateKey;

@@ -30,13 +30,13 @@ pub fn verify_update(catalog: &Catalog, shares: &KeyShares, rows: &[(u32, Row)])
     }
     is_correct &= values.is_empty();
 
-    let proof = leader.load_proof().subtract(&helper.load_proof());
+    let proof = leader.get_secrets().load_proof().subtract(&helper.get_secrets().load_proof());
     let differences = Vec::from_iter(active.iter().map(|&(position, [a, b])| (position, a ^ b)));
     let leaves =
         active.iter().zip(&sibling_states).map(|((position, states), siblings)| (*position, (states, siblings)));
     is_correct &= proof.is_valid(&differences, sum_sibling_products(leaves));
     let roots = [*leader.get_root(), *helper.get_root()];
-    is_correct &= leader.get_transfer_offsets() == deal_transfers(leader.get_leaf_nonce(), &roots);
+    is_correct &= leader.get_secrets().get_transfer_offsets() == deal_transfers(leader.get_leaf_nonce(), &roots);
     if is_correct { Ok(()) } else { Err(Error::DamagedKey) }
 }
 

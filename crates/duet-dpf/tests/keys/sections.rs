@@ -1,9 +1,9 @@
 //! A catalog with several sections has the documented keys, and any division into ranges computes what the whole does.
 
 use duet_dpf::{
-    Backend, Catalog, CatalogRange, CheckState, CheckedRows, Error, Evaluator, FetchEvaluator, MAX_CATALOG_ROWS,
-    PartialCheck, Party, RangeChallenge, ServingRow, ServingTable, Sign, UpdateKey, Width, add_answer, generate_fetch,
-    get_default_section_rows,
+    Backend, Catalog, CatalogRange, CheckState, CheckedRows, Error, Evaluator, FetchEvaluator, KeyTerms,
+    MAX_CATALOG_ROWS, PartialCheck, Party, RangeChallenge, ServingRow, ServingTable, Sign, UpdateKey, Width,
+    add_answer, generate_fetch, get_default_section_rows,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
@@ -60,14 +60,14 @@ fn the_totals_and_checks_of_any_ranges_equal_those_of_the_catalog() {
                 let rows = evaluator.get_range().rows();
                 let [mut dense, mut sparse] = (widths.each_ref())
                     .map(|widths| create_accumulator(evaluator, &widths[rows.start as usize..rows.end as usize]));
-                let key = if rows.start == 0 { &key } else { &stored_key };
+                let key = &stored_key;
                 let (keys, challenge) =
                     (challenges.each_ref().map(|range| (key, range)), evaluator.prepare_challenge(&verify_key));
                 let parts = evaluator.check_range(&challenge, &keys, Some(&mut dense)).unwrap();
                 evaluator.accumulate(&[key], Sign::Minus, &mut sparse).unwrap();
                 (parts, [dense, sparse].map(|accumulator| accumulator.read_totals(rows.clone())))
             };
-            let (expected_parts, expected_totals) = evaluate_range(&whole);
+            let (_, expected_totals) = evaluate_range(&whole);
             let (mut parts, mut totals) = (Vec::new(), [Vec::new(), Vec::new()]);
             for range in sample_ranges(&mut fixture, probability) {
                 let (range_parts, range_totals) = evaluate_range(&Evaluator::new(range, sample_backend(&mut fixture)));
@@ -76,10 +76,17 @@ fn the_totals_and_checks_of_any_ranges_equal_those_of_the_catalog() {
             }
             assert!(totals == expected_totals, "row_count={row_count}");
             parts.shuffle(&mut fixture.rng);
-            let encode_state = |parts: &[PartialCheck]| borsh::to_vec(&CheckState::combine(parts).unwrap()).unwrap();
-            for (index, expected) in expected_parts.chunks(1).enumerate() {
+            let keys = challenges.each_ref().map(|range| (&key, range));
+            let expected_states = whole.check_keys(&whole.prepare_challenge(&verify_key), &keys, None).unwrap();
+            for (index, expected) in expected_states.iter().enumerate() {
+                let shares = (&shares.public_share[..], shares.secret_share(party));
+                let terms = KeyTerms::new(&fixture.catalog, party, shares, &verify_key, &challenges[index]).unwrap();
                 let parts = Vec::from_iter(parts.iter().map(|parts| parts[index].clone()));
-                assert!(encode_state(&parts) == encode_state(expected), "row_count={row_count} challenge={index}");
+                let state = CheckState::combine(&terms, &parts).unwrap();
+                assert!(
+                    borsh::to_vec(&state).unwrap() == borsh::to_vec(expected).unwrap(),
+                    "row_count={row_count} challenge={index}"
+                );
             }
         }
     }
@@ -99,23 +106,33 @@ fn incomplete_foreign_or_damaged_parts_do_not_combine() {
         }))
     };
     let parts = check_ranges(0, Party::Leader, 0, 0);
-    assert!(CheckState::combine(&parts).is_ok());
+    let [terms, other_terms @ ..] = [(0, 0), (1, 0), (0, 1)].map(|(verify_key, secret)| {
+        let challenge = RangeChallenge::new(&fixture.catalog, &[secret; 32], Some(LIMITS), &CheckedRows::All);
+        let shares = (&shares[0].public_share[..], &shares[0].leader_share[..]);
+        KeyTerms::new(&fixture.catalog, Party::Leader, shares, &[verify_key; 32], &challenge).unwrap()
+    });
+    assert!(CheckState::combine(&terms, &parts).is_ok());
+    assert!(other_terms.iter().all(|terms| CheckState::combine(terms, &parts).err() == Some(Error::MismatchedParts)));
     for indices in [&[][..], &[0], &[0, 1], &[0, 2], &[1, 2], &[0, 0, 1, 2], &[0, 1, 1, 2]] {
         let parts = Vec::from_iter(indices.iter().map(|&index| parts[index].clone()));
-        assert_eq!(CheckState::combine(&parts).err(), Some(Error::MismatchedParts), "indices={indices:?}");
+        assert_eq!(CheckState::combine(&terms, &parts).err(), Some(Error::MismatchedParts), "indices={indices:?}");
     }
     let cases =
         [(1, Party::Leader, 0, 0), (0, Party::Helper, 0, 0), (0, Party::Leader, 1, 0), (0, Party::Leader, 0, 1)];
     for (upload, party, verify_key, secret) in cases {
         let parts = [&parts[..2], &check_ranges(upload, party, verify_key, secret)[2..]].concat();
-        assert_eq!(CheckState::combine(&parts).err(), Some(Error::MismatchedParts));
+        assert_eq!(CheckState::combine(&terms, &parts).err(), Some(Error::MismatchedParts));
     }
     for _ in 0..500 {
         let mut bytes = borsh::to_vec(&parts).unwrap();
         let bit = fixture.rng.random_range(0..8 * bytes.len());
         bytes[bit / 8] ^= 1 << (bit % 8);
         if let Ok(parts) = borsh::from_slice::<Vec<PartialCheck>>(&bytes) {
-            assert_eq!(CheckState::combine(&parts).err(), Some(Error::DamagedMemory("a partial check")), "bit={bit}");
+            assert_eq!(
+                CheckState::combine(&terms, &parts).err(),
+                Some(Error::DamagedMemory("a partial check")),
+                "bit={bit}"
+            );
         }
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_control::{RangeId, ScreenedUpload, Screening, WorkerId};
-use duet_dpf::{CatalogRange, Error, PartialCheck, Party, RangeAnswer, RangeChoices, UpdateKey};
+use duet_dpf::{Catalog, Error, KeyTerms, PartialCheck, Party, RangeAnswer, RangeChoices, UpdateKey};
 use duet_ledger::{CheckShare, Receipt, SegmentId, Submission, SubmissionResult};
 use duet_protocol::{Digest, Payload, Round, Signed, Version, hash_bytes};
 
@@ -15,7 +15,7 @@ use crate::Failure;
 
 define_methods! {
     /// Evaluates a segment into `round` for this worker's `range`, and returns that range's terms in the checks of each upload
-    /// that has a base version and a share. If `stores_copy`, it also stores the segment durably.
+    /// that has a base version and the root of a share. If `stores_copy`, it also stores the segment durably.
     Worker EvaluateSegment {
         id: SegmentId,
         bytes: Payload,
@@ -68,20 +68,22 @@ impl SecretShare {
         Self { hash: hash_bytes(&bytes), bytes: bytes.into() }
     }
 
-    /// Returns the root alone, which is all that a range without row 0 needs.
+    /// Returns the root alone, which is all that an evaluation needs.
     pub(crate) fn extract_root(&self) -> Result<Self, Error> {
         self.verify_hash(Self::new(self.bytes.iter().copied().take(ROOT_BYTES).collect()))
     }
 
-    /// Decodes the key of `party` for `range`.
-    pub(crate) fn decode_key(
+    /// Decodes the key of `party` from the result of [`Self::extract_root`].
+    pub(crate) fn decode_key(&self, catalog: &Catalog, party: Party, public_share: &[u8]) -> Result<UpdateKey, Error> {
+        self.verify_hash(UpdateKey::decode_stored(catalog, party, public_share, &self.bytes)?)
+    }
+
+    /// Returns what `compute` derives from the share.
+    pub(crate) fn compute_terms(
         &self,
-        range: &CatalogRange,
-        party: Party,
-        public_share: &[u8],
-    ) -> Result<UpdateKey, Error> {
-        let decode = if range.rows().start == 0 { UpdateKey::decode } else { UpdateKey::decode_stored };
-        self.verify_hash(decode(range.catalog(), party, public_share, &self.bytes)?)
+        compute: impl FnOnce(&[u8]) -> Result<KeyTerms, Error>,
+    ) -> Result<KeyTerms, Error> {
+        self.verify_hash(compute(&self.bytes)?)
     }
 
     /// Returns `value`, unless this share, from which it was computed, has changed since it was opened.

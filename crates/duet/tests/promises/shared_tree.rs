@@ -96,7 +96,8 @@ async fn the_leader_relays_uploads_without_their_shared_levels_unless_the_helper
     };
     assert!(
         count_received_bytes("own", "TakeLevels").await >= Request::locate_shared_levels(catalog).len()
-            || count_received_bytes("peer", "RelaySegment").await < SESSION_COUNT * Request::get_stored_length(catalog, &[])
+            || count_received_bytes("peer", "RelaySegment").await
+                < SESSION_COUNT * Request::get_stored_length(catalog, &[])
     );
 
     let sessions = start_sessions().await;

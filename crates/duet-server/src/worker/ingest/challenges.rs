@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use bytes::Bytes;
 use duet_control::RangeId;
 use duet_control::aggregation::UploadSet;
-use duet_dpf::{Challenge, Evaluator, PartialCheck, RangeChallenge};
+use duet_dpf::{Challenge, Evaluator, KeyTerms, PartialCheck, RangeChallenge};
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{MutableParameters, Request, Round, Version, WorkerSecrets};
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Ingest;
 use super::ack::create_unknown_version_failure;
 use super::delegation::Shares;
+use crate::api::SecretShare;
 use crate::worker::aggregation::{Challenges, SegmentKeys};
 use crate::worker::compute::Priority;
 use crate::{Failure, Segment};
@@ -90,10 +92,7 @@ impl Ingest {
             );
             let keys = shares.par_iter().zip(uploads).map(|(share, upload)| {
                 let public_share = Request::get_update_share(catalog, &upload);
-                share
-                    .as_ref()
-                    .map(|(_, share)| share.decode_key(evaluator.get_range(), party, public_share))
-                    .transpose()
+                share.as_ref().map(|(_, share)| share.decode_key(catalog, party, public_share)).transpose()
             });
             Ok(SegmentKeys::new(keys.collect::<Result<_, _>>()?, &ingest.faults))
         };
@@ -135,6 +134,30 @@ impl Ingest {
             all_parts.extend(uploads.list_indices().zip(parts));
         }
         Ok((keys, all_parts.into_values().collect()))
+    }
+
+    /// Returns the terms of each upload's secret share in its checks. An element has the upload's bytes and its base version.
+    pub(super) async fn compute_key_terms(
+        self: &Arc<Self>,
+        uploads: Vec<(Bytes, (Version, SecretShare))>,
+    ) -> Result<Vec<KeyTerms>, Failure> {
+        let (secrets, mut challenges) = (self.keyring.get_secrets()?, BTreeMap::new());
+        for version in BTreeSet::from_iter(uploads.iter().map(|(_, (version, _))| *version)) {
+            let verify_key = secrets.derive_verify_key(&self.identity.deployment, version);
+            challenges.insert(version, (verify_key, self.get_range_challenge(version).await?));
+        }
+        let compute = move |ingest: &Self| {
+            let (catalog, party) = (ingest.identity.deployment.get_catalog(), ingest.identity.party);
+            let compute_terms = |(upload, (version, share)): &(Bytes, (Version, SecretShare))| {
+                let ((verify_key, range), public_share) =
+                    (&challenges[version], Request::get_update_share(catalog, upload));
+                share.compute_terms(|share| KeyTerms::new(catalog, party, (public_share, share), &verify_key.0, range))
+            };
+            uploads.iter().map(compute_terms).collect::<Result<_, _>>()
+        };
+        let terms =
+            self.compute.run_with(self, Priority::Check, compute).await.inspect_err(|_| self.challenges.clear());
+        terms.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))
     }
 
     pub(super) fn get_evaluator(&self, range: RangeId) -> Result<Arc<Evaluator>, Failure> {

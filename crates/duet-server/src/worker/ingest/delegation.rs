@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::{Member, RangeId, WorkerId, WorkerInfo, WorkerRole};
-use duet_dpf::{CheckState, PartialCheck};
+use duet_dpf::{CheckState, KeyTerms, PartialCheck};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Round, Version};
@@ -83,8 +83,12 @@ impl Ingest {
         replica: Option<Replica>,
     ) -> Result<StartedChecks, Failure> {
         let (own_range, upload_count) = (self.view.get_range(), shares.iter().flatten().count());
+        let roots = extract_roots(&shares)?;
+        let uploads = segment.split_uploads(&self.identity.deployment);
+        let uploads = uploads.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))?;
+        let uploads = uploads.into_iter().zip(shares).filter_map(|(upload, share)| Some((upload, share?))).collect();
         let evaluate_range = async |range: RangeId| {
-            let shares = restrict_shares(&shares, range)?;
+            let shares = roots.clone();
             let holders = replica.as_ref().filter(|(replica_range, _)| *replica_range == range);
             let workers = match holders {
                 Some((_, holders)) => holders.clone(),
@@ -106,11 +110,14 @@ impl Ingest {
         };
         let ranges = RangeId::list_nonempty(own_range.count, self.identity.deployment.get_geometry());
         let (mut parts_by_upload, mut own_keys) = (vec![Vec::new(); upload_count], None);
-        for (range, worker, parts, keys) in try_join_all(Vec::from_iter(ranges.map(evaluate_range))).await? {
+        let evaluations = try_join_all(Vec::from_iter(ranges.map(evaluate_range)));
+        let (evaluations, key_terms) = tokio::try_join!(evaluations, self.compute_key_terms(uploads))?;
+        for (range, worker, parts, keys) in evaluations {
             parts_by_upload.iter_mut().zip(parts).for_each(|(all_parts, part)| all_parts.push((range, worker, part)));
             own_keys = keys.map(|keys| (range, keys)).or(own_keys);
         }
-        let checks = parts_by_upload.into_iter().map(StartedCheck::combine).collect::<Result<_, _>>();
+        let checks = key_terms.iter().zip(parts_by_upload).map(|(terms, parts)| StartedCheck::combine(terms, parts));
+        let checks = checks.collect::<Result<_, _>>();
         // The ranges may have had different challenges.
         Ok(StartedChecks { checks: checks.inspect_err(|_| self.challenges.clear())?, own_keys })
     }
@@ -162,20 +169,21 @@ impl Ingest {
 }
 
 impl StartedCheck {
-    pub(super) fn combine(parts: Vec<(RangeId, WorkerId, PartialCheck)>) -> Result<Self, Failure> {
+    pub(super) fn combine(
+        key_terms: &KeyTerms,
+        parts: Vec<(RangeId, WorkerId, PartialCheck)>,
+    ) -> Result<Self, Failure> {
         let (origins, terms): (Vec<_>, Vec<_>) = parts.into_iter().map(|(range, id, part)| ((range, id), part)).unzip();
-        let state = CheckState::combine(&terms);
+        let state = CheckState::combine(key_terms, &terms);
         let state = state.map_err(|error| Failure::from_outage("a worker cannot check uploads", error))?;
         Ok(Self { state, parts: origins.into_iter().zip(terms).map(|((range, id), part)| (range, id, part)).collect() })
     }
 }
 
-/// Returns what `range` needs of `shares`. Only the first range needs more than each key's root.
-fn restrict_shares(shares: &Shares, range: RangeId) -> Result<Shares, Failure> {
-    let restrict_share = |(version, share): &(Version, SecretShare)| {
-        Ok((*version, if range.index == 0 { share.clone() } else { share.extract_root()? }))
-    };
-    let shares = shares.iter().map(|share| share.as_ref().map(restrict_share).transpose());
+/// Returns what an evaluation needs of `shares`.
+fn extract_roots(shares: &Shares) -> Result<Shares, Failure> {
+    let extract_root = |(version, share): &(Version, SecretShare)| Ok((*version, share.extract_root()?));
+    let shares = shares.iter().map(|share| share.as_ref().map(extract_root).transpose());
     shares
         .collect::<Result<_, duet_dpf::Error>>()
         .map_err(|error| Failure::from_outage("a worker cannot check uploads", error))

@@ -20,7 +20,7 @@ use futures::future::{join_all, try_join_all};
 use super::Ingest;
 use super::delegation::StartedCheck;
 use crate::Failure;
-use crate::api::{CheckTranscript, RepeatCheck, RepeatRangeCheck, RepeatedCheck};
+use crate::api::{CheckTranscript, RepeatCheck, RepeatRangeCheck, RepeatedCheck, SecretShare};
 use crate::worker::compute::Priority;
 use crate::worker::keyring::{Keyring, OpenedUpload, Token};
 
@@ -66,7 +66,7 @@ impl Ingest {
         self: Arc<Self>,
         RepeatCheck { upload, transcript, checkers }: RepeatCheck,
     ) -> Result<RepeatedCheck> {
-        let ((version, key), transcript) = match (self.open_key(upload.clone()).await?, transcript) {
+        let ((version, share, key), transcript) = match (self.open_key(upload.clone()).await?, transcript) {
             (Ok(opened), Some(transcript)) => (opened, transcript),
             (result, _) => return Ok(RepeatedCheck::new(result.map(|_| None), &[])),
         };
@@ -84,7 +84,9 @@ impl Ingest {
             let (worker, part) = self.network.call_hedged(Side::Own, &workers, request).await?;
             anyhow::Ok((range, worker, part))
         };
-        let check = StartedCheck::combine(try_join_all(Vec::from_iter(checkers.into_iter().map(repeat_range))).await?)?;
+        let parts = try_join_all(Vec::from_iter(checkers.into_iter().map(repeat_range))).await?;
+        let key_terms = self.compute_key_terms(vec![(upload.0, (version, share))]).await?;
+        let check = StartedCheck::combine(&key_terms[0], parts)?;
         let hash = transcript.recompute(self.identity.party, &check.state)?.compute_hash();
         Ok(RepeatedCheck::new(Ok(Some(hash)), &check.parts))
     }
@@ -93,7 +95,7 @@ impl Ingest {
         self: Arc<Self>,
         RepeatRangeCheck { upload, range }: RepeatRangeCheck,
     ) -> Result<Result<PartialCheck, Failure>> {
-        let (version, key) = self.open_key(upload).await??;
+        let (version, _, key) = self.open_key(upload).await??;
         Ok(Ok(self.check_key(version, key, range).await?))
     }
 
@@ -112,8 +114,11 @@ impl Ingest {
         Ok(workers)
     }
 
-    /// Returns the base version and the key of `upload`, or why it does not open.
-    async fn open_key(self: &Arc<Self>, upload: Payload) -> Result<Result<(Version, Arc<UpdateKey>), Failure>> {
+    /// Returns the base version, the secret share and the key of `upload`, or why it does not open.
+    async fn open_key(
+        self: &Arc<Self>,
+        upload: Payload,
+    ) -> Result<Result<(Version, SecretShare, Arc<UpdateKey>), Failure>> {
         let decode = if self.identity.party == Party::Leader { Request::decode } else { Request::decode_stored };
         let request = decode(&self.identity.deployment, RequestKind::Upload, upload.0)?;
         // If the caller has damaged the bytes since it authenticated them, this result outvotes its own.
@@ -122,10 +127,13 @@ impl Ingest {
         }
         let opening_key = self.keyring.get_opening_key(request.get_key_id(self.identity.party)).await?;
         let (party, version) = (self.identity.party, request.get_header().version);
-        let open =
-            move |ingest: &Self| request.open_update(ingest.identity.deployment.get_catalog(), party, &opening_key);
-        let key = self.compute.run_with(self, Priority::Check, open).await;
-        Ok(key.map(|key| (version, Arc::new(key))).map_err(Failure::from))
+        let open = move |ingest: &Self| {
+            let catalog = ingest.identity.deployment.get_catalog();
+            let share = request.open_update_share(catalog, party, &opening_key)?;
+            let key = UpdateKey::decode(catalog, party, request.get_public_share(), &share)?;
+            Ok::<_, duet_protocol::Error>((version, SecretShare::new(share), Arc::new(key)))
+        };
+        Ok(self.compute.run_with(self, Priority::Check, open).await.map_err(Failure::from))
     }
 
     async fn check_key(
