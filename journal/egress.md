@@ -95,7 +95,7 @@ worker at the same total, which the split of the roles can do too, and would nes
 
 ## A smaller key for later sessions
 
-This was evaluated by counting bytes, and not built. After a deployment's first epoch the ranking rule sends at most 4 rows. That depends only on the base version and the co-signed parameters, so a smaller key would show nothing.
+This was evaluated by counting bytes, and [built later](compact-key.md). After a deployment's first epoch the ranking rule sends at most 4 rows. That depends only on the base version and the co-signed parameters, so a smaller key would show nothing.
 
 The code makes it cheap. A key with its own tree and 4 active leaves can keep all 352 slots, send 8 words of each list and derive the rest. The kernels, their batches and the checks would not change.
 
