@@ -26,6 +26,14 @@ A segment has no lengths, and is split by the version bytes. The leader stores o
 
 ## The result
 
-RESULT
+These are two runs of `duet simulate` with `source = "ranking"` at 2,000,000 rows, in one round of 200 phones. Every check passed. The egress omits the totals and the index, which do not grow with the phones, and version 0 has no Gram matrix.
+
+| KB for each update | Full key | `compact = true` |
+|---|---|---|
+| Sent by the largest session | 190.1 | 89.7 |
+| The relay of the upload | 122.2 | 22.1 |
+| Egress | 283 | 183 |
+
+Each stored copy shrinks from 165 to 22 KB. The kernels' time does not change, and a fleet was not measured with compact keys.
 
 The privacy argument is an extension of the full key's, and has had no outside review.

@@ -3,7 +3,7 @@
 ## The problem
 
 On the fleet the leader spent 7.7 ms of each update outside the evaluation and the scans, 5.1 of them in the operating system
-([the round on separate machines](round-on-separate-machines.md)). A round of 26 s needs about 3.5. **That is missed: the changes below save about 1 ms.**
+([the round on separate machines](round-on-separate-machines.md)). A round of 26 s needs about 3.5. **That is missed: the changes below save an estimated 0.6 ms.**
 
 ## Where it goes
 
@@ -51,7 +51,7 @@ mean of three alternating runs of 5 s. The baseline itself varied by 0.1 core.
 | Change | Its own gain for each update |
 |---|---|
 | A segment's copy that no first pass uses is evicted after its sync, so the next write reuses its pages | 0.34 ms in each operator, by the table above. On a shared machine the page faults varied more than that. |
-| The proof and the transfers stay on the worker that combines the checks (`KeyTerms`) | KEYTERMS |
+| The proof and the transfers stay on the worker that combines the checks (`KeyTerms`) | 17 KB less among the leader's workers, and 26 KB with the range check. By the table that is 0.2 and 0.3 ms. It was not timed. |
 | Verified tokens are cached | 0.07 ms at the leader: the curves took 1.38, 1.26 and 1.54 times the helper's, and then 1.04, 1.15 and 1.26, in alternating runs. |
 | [A compact key](compact-key.md) | Three fifths of all bytes, but only after the ranking rule's first epoch |
 
