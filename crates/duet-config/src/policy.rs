@@ -81,6 +81,7 @@ impl PolicySettings {
             worker_timeout: Duration::from_millis(self.worker_timeout_ms),
             min_workers_for_roles: self.min_workers_for_roles,
             min_range_count: self.min_range_count,
+            ..Policy::new(0)
         }
     }
 

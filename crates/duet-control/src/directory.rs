@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use crate::{Fault, RangeId};
 
+/// Bounds the connections over which an owner sends the second copies of its shards.
+const MAX_SECOND_HOLDER_COUNT: usize = 8;
+
 /// A short name for a worker: the hash of its address. A worker's disk holds only self-verifying blobs, so nothing
 /// depends on which process or disk is behind the address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -196,6 +199,17 @@ impl WorkerDirectory {
     /// Returns the members that phones are sent to.
     pub fn list_serving(&self) -> Vec<&Member> {
         self.members.iter().filter(|member| member.is_active() && member.role.serves_fetches()).collect()
+    }
+
+    /// Returns all members in the order in which they take the copies of the shard `shard_index`, its usual owner first.
+    /// The shards of one owner have different second members.
+    pub fn rank_shard_holders(&self, shard_index: u32) -> impl Iterator<Item = &Member> {
+        let (index, count) = (shard_index as usize, self.members.len().max(1));
+        let mut members = Vec::from_iter(self.rotate_members(index % count));
+        if let Some(others) = members.get_mut(1..) {
+            others.rotate_left(index / count % MAX_SECOND_HOLDER_COUNT % others.len().max(1));
+        }
+        members.into_iter()
     }
 
     /// Returns the member that sums and builds the shard `shard_index` after `attempt` failures. Any member can, but

@@ -226,6 +226,8 @@ pub struct RoundStatus {
     pub key_window: KeyWindow,
     /// See [`Policy::copy_count`](duet_ledger::Policy::copy_count).
     pub copy_count: u32,
+    /// See [`Policy::min_rows_for_deltas`](duet_ledger::Policy::min_rows_for_deltas).
+    pub uses_deltas: bool,
     /// See [`RoundStatus::get_batch_interval`].
     pub batch_interval_ms: u32,
     /// Leader: the target time between two uploads to the whole cluster, or 0 if there is no target.

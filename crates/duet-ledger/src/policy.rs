@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::RetentionPolicy;
+use crate::{Chain, RetentionPolicy};
 
 /// An operator's own settings. None of them affects whether a block is valid, so they may change at any restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,9 +24,17 @@ pub struct Policy {
     pub min_workers_for_roles: usize,
     /// The rows are divided into this many ranges even if the workers' memory would allow fewer.
     pub min_range_count: u16,
+    /// From this many rows on, workers store and send a shard as a delta against another version. By default a smaller model
+    /// has under 18 MB, and whole files keep its versions independent of each other's damage.
+    pub min_rows_for_deltas: u32,
 }
 
 impl Policy {
+    /// Returns whether the catalog of `chain` has [`Self::min_rows_for_deltas`].
+    pub fn uses_deltas(&self, chain: &Chain) -> bool {
+        chain.get_geometry().row_count >= self.min_rows_for_deltas
+    }
+
     /// Returns the default policy for rounds of `round_size` uploads.
     pub fn new(round_size: u32) -> Self {
         Self {
@@ -38,6 +46,7 @@ impl Policy {
             worker_timeout: Duration::from_secs(4),
             min_workers_for_roles: 32,
             min_range_count: 1,
+            min_rows_for_deltas: 1 << 16,
         }
     }
 }

@@ -6,5 +6,5 @@
 pub use crate::coordinator::embedded::EmbeddedCoordinator;
 pub use crate::worker::embedded::{
     Disk, LEDGER_RECORD_FILE, MODEL_RECORD_FILE, RECORD_PAGE_PREFIX, RELEASE_FILE_PREFIX, Worker as EmbeddedWorker,
-    format_blob_name,
+    find_delta_base, format_blob_name, parse_blob_name,
 };

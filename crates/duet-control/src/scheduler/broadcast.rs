@@ -66,6 +66,7 @@ impl Scheduler {
             sealing_keys: conditions.sealing_keys.clone(),
             key_window: conditions.key_window,
             copy_count: self.policy.copy_count as u32,
+            uses_deltas: self.policy.uses_deltas(chain),
             batch_interval_ms: self.get_batch_interval().as_millis() as u32,
             upload_interval_ns: (self.policy.round_interval / chain.clamp_round_size(self.policy.round_size)).as_nanos()
                 as u64,

@@ -463,7 +463,7 @@ impl Scheduler {
             let may_delete = conditions.is_synchronized && is_final && !conditions.has_voidable_agreement;
             let conditions = Conditions { is_synchronized: may_delete, ..conditions.clone() };
             self.storage.collect_garbage(chain, &conditions, &mut self.membership);
-            self.storage.repair_blobs(now, chain, &mut self.membership, self.policy.copy_count);
+            self.storage.repair_blobs(now, chain, &mut self.membership, &self.policy);
         }
     }
 }

@@ -61,6 +61,8 @@ pub(super) struct RepairPlanner<'a> {
     pub(super) placement: &'a Placement<'a>,
     pub(super) next_version: Version,
     pub(super) retry_delay: Duration,
+    /// See [`Policy::uses_deltas`](duet_ledger::Policy::uses_deltas).
+    pub(super) uses_deltas: bool,
 }
 
 impl RepairPlanner<'_> {
@@ -97,7 +99,8 @@ impl RepairPlanner<'_> {
                 {
                     let count_tasks = |id: &WorkerId| task_counts.get(&(*id, is_urgent)).copied().unwrap_or(0);
                     let candidates = self.list_candidates(blob, repair, &workers);
-                    let Some(id) = choose_least_busy(blob, &candidates, count_tasks) else { break };
+                    let usual = self.choose_by_shard(blob, repair.defect, &candidates).filter(|_| running_count == 0);
+                    let Some(id) = usual.or_else(|| choose_least_busy(blob, &candidates, count_tasks)) else { break };
                     // Only an idle worker repeats a repair in progress, so a saturated operator repeats none.
                     if in_progress.contains_key(blob) && count_tasks(&id) > 0 {
                         break;
@@ -125,6 +128,14 @@ impl RepairPlanner<'_> {
             }
         }
         tasks
+    }
+
+    /// Chooses the same of `candidates` for every version of an exact shard, so that they can be deltas against each other.
+    fn choose_by_shard(&self, blob: &BlobId, defect: Defect, candidates: &[WorkerId]) -> Option<WorkerId> {
+        let BlobId::Shard { index, .. } = *blob else { return None };
+        let members = self.uses_deltas.then(|| self.membership.directory.rank_shard_holders(index))?;
+        let mut ranked = members.map(|member| member.id).filter(|id| candidates.contains(id));
+        if defect == Defect::SurplusCopies { ranked.last() } else { ranked.next() }
     }
 
     /// Returns the best workers for the next task of `repair`, of which `chosen_workers` already have one.

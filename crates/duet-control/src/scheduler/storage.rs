@@ -226,7 +226,7 @@ impl Storage {
         now: Duration,
         chain: &Chain,
         membership: &mut Membership,
-        copy_count: usize,
+        policy: &duet_ledger::Policy,
     ) {
         let active_workers = membership.list_active_ids().into_iter().collect();
         if !std::mem::replace(&mut self.active_workers, active_workers).is_subset(&self.active_workers) {
@@ -237,7 +237,7 @@ impl Storage {
         self.reserve_copies
             .remove_freed_copies(membership, |blob, id| self.holders.get(blob).is_some_and(|ids| ids.contains(id)));
         let next_version = chain.get_next_version();
-        let placement = Placement::new(membership, copy_count);
+        let placement = Placement::new(membership, policy.copy_count);
         let delay = TIMING.repair_delay + 2 * membership.get_batch_interval();
         let (mut is_repair_expected, mut examined) = (false, BTreeSet::new());
         let mut find_repair = |blob: BlobId, is_active: bool| {
@@ -264,8 +264,14 @@ impl Storage {
         let recent_count = repairs.len();
         repairs.extend(self.list_archived_blobs(chain, older_versions).filter_map(|blob| find_repair(blob, false)));
 
-        let planner =
-            RepairPlanner { storage: self, membership, placement: &placement, next_version, retry_delay: delay };
+        let planner = RepairPlanner {
+            storage: self,
+            membership,
+            placement: &placement,
+            next_version,
+            retry_delay: delay,
+            uses_deltas: policy.uses_deltas(chain),
+        };
         for (id, task) in planner.plan_tasks(now, &mut repairs) {
             membership.workers.get_mut(&id).expect("a candidate is registered").start_task(task);
         }

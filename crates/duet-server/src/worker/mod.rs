@@ -287,7 +287,7 @@ impl Shared {
     fn open_store(&self, disk: Box<dyn Disk>, max_bytes: Option<u64>) -> Result<BlobStore> {
         let reserve = DiskReserve::compute(self.identity.deployment.get_parameters().catalog_rows, 1, 1);
         let (limits, corrupt_blobs) = (DiskLimits { max_bytes, reserve }, self.metrics.corrupt_blobs.clone());
-        BlobStore::open(self.identity.id, disk, limits, self.events.clone(), corrupt_blobs)
+        BlobStore::open(self.identity.id, disk, limits, self.compute.clone(), self.events.clone(), corrupt_blobs)
     }
 }
 
@@ -340,6 +340,7 @@ impl Worker {
         ));
         loops.spawn(page_store.run());
         loops.spawn(network.run_probes());
+        loops.spawn(storage.store.clone().run_compaction());
         loops.spawn(storage::run_scrubber(storage.store.clone()));
         Self { rpc_router, https_router, loops }
     }

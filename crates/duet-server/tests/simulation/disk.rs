@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use duet_protocol::Payload;
-use duet_server::embedded::Disk;
+use duet_server::embedded::{Disk, find_delta_base, format_blob_name, parse_blob_name};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -81,7 +81,20 @@ pub struct Files {
 
 impl Files {
     pub fn has_intact_copy(&self, name: &str) -> bool {
-        self.contents.contains_key(name) && !self.corrupt_names.contains(name)
+        self.list_chain(name).all(|name| self.contents.contains_key(&name) && !self.corrupt_names.contains(&name))
+    }
+
+    /// Returns `name` and, as long as the last file is a delta, its base.
+    pub fn list_chain(&self, name: &str) -> impl Iterator<Item = String> {
+        let find_base =
+            |name: &String| Some(format_blob_name(find_delta_base(parse_blob_name(name)?, self.contents.get(name)?)?));
+        std::iter::successors(Some(name.to_owned()), find_base).take(self.contents.len() + 1)
+    }
+
+    /// Returns the intact deltas that need the file `name`.
+    pub fn list_dependents(&self, name: &str) -> impl Iterator<Item = &String> {
+        let is_dependent = move |other: &&String| self.list_chain(other).skip(1).any(|base| base == name);
+        self.contents.keys().filter(is_dependent).filter(|other| self.has_intact_copy(other))
     }
 
     pub fn count_files(&self) -> usize {
@@ -97,7 +110,7 @@ impl Files {
 
     /// Flips one bit of the file `name`, if it is here and intact.
     pub fn corrupt_file(&mut self, name: &str) {
-        if self.has_intact_copy(name) && !self.contents[name].is_empty() {
+        if self.contents.get(name).is_some_and(|bytes| !bytes.is_empty()) && !self.corrupt_names.contains(name) {
             let mut bytes = self.contents[name].to_vec();
             bytes[rand::random_range(0..self.contents[name].len())] ^= 1;
             self.contents.insert(name.to_owned(), bytes.into());
@@ -164,6 +177,7 @@ impl Disk for WorkerDisk {
             self.device.wait_for_write().await?;
             self.files.lock().unsynced.clear();
             self.checkers.lock().storage.observe_copy(self.node, &name);
+            self.checkers.lock().storage.observe_chains(self.node, &name, &self.files.lock());
             Ok(())
         }
         .boxed()
@@ -187,6 +201,7 @@ impl Disk for WorkerDisk {
         async move {
             let start_time = get_time();
             self.device.wait_for_write().await?;
+            self.checkers.lock().storage.check_dependents(self.node, &name, &self.files.lock());
             self.checkers.lock().storage.observe_deletion(self.node, &name, start_time);
             self.files.lock().change_file(&name, None);
             Ok(())

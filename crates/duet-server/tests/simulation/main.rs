@@ -17,6 +17,7 @@ mod changes;
 mod checkers;
 mod cut_off_workers;
 mod deletion;
+mod deltas;
 mod disk;
 mod elections;
 mod endpoint;

@@ -97,8 +97,11 @@ fn find_garbage_file(files: &Files, is_cordoned: bool, is_needed: impl Fn(&str) 
             name.strip_prefix("damaged-").filter(|name| is_cordoned && !files.has_intact_copy(name)).unwrap_or(name);
         is_needed(name) && files.contents.contains_key(name)
     };
+    let needed_names = files.contents.keys().filter(|name| is_needed(name));
+    let bases = Vec::from_iter(needed_names.flat_map(|name| files.list_chain(name).skip(1)));
     files.contents.keys().find(|name| {
         !is_kept(name)
+            && !bases.contains(*name)
             && !name.starts_with(RELEASE_FILE_PREFIX)
             && ![LEDGER_RECORD_FILE, MODEL_RECORD_FILE].contains(&name.as_str())
     })

@@ -102,7 +102,7 @@ async fn a_damaged_copy_gives_the_other_operator_no_foreign_block() {
     let own_copy =
         wait_until_ok(async || helper.call(Side::Own, &address, ReadDamagedCopy { id }, TIMEOUT).await).await;
     assert!(own_copy.unwrap().0.starts_with(FOREIGN_BLOCK));
-    let read_copies = async || leader.call(Side::Peer, &address, ReadDamagedCopies { id }, TIMEOUT).await;
+    let read_copies = async || leader.call(Side::Peer, &address, ReadDamagedCopies { blob: id, id }, TIMEOUT).await;
     let error = read_copies().await.expect_err("the leader reads a foreign block of the helper's disk");
     assert!(format!("{error:#}").contains("--share-damaged-copies"), "{error:#}");
     assert!(leader.call(Side::Peer, &address, ReadDamagedCopy { id }, TIMEOUT).await.is_err());

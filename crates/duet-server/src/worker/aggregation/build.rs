@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use duet_control::aggregation::{AggregationEvent, ShardVerifier, Verification, WidthHistory};
 use duet_control::{BaseShard, Event, GrowthInputs, ShardBuild};
-use duet_dpf::Width;
+use duet_dpf::{ROW_BYTES, Width};
 use duet_ledger::BlobId;
 use duet_protocol::{Payload, Round, Version};
 use futures::future::try_join_all;
@@ -21,6 +21,7 @@ use crate::worker::Shared;
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::events::EventQueue;
 use crate::worker::storage::Storage;
+use crate::worker::storage::delta::encode_delta;
 
 /// The builds that hold whole shards at once.
 const MAX_BULK_BUILDS: usize = 8;
@@ -89,7 +90,7 @@ impl Builder {
         if let Some(inputs) = growth {
             let _slot = self.bulk_slots.acquire().await?;
             let shard = grow_shard(&self.updater, &self.compute, (round, index, base), &inputs).await?;
-            return self.finish_build((round, index, base), shard, Verification::Checksum).await.map(drop);
+            return self.finish_build((round, index, base), (shard, None), Verification::Checksum).await.map(drop);
         }
         tokio::select! {
             biased;
@@ -209,17 +210,24 @@ impl Builder {
         verification: Verification,
     ) -> Result<Option<ShardBuild>> {
         let inputs = self.updater.load_inputs(round, index, base).await?;
-        let compute =
-            move |updater: &ShardUpdater| updater.compute_shard((index, base.rule), inputs, history, verifier.as_ref());
-        let shard = self.compute.run_with(&self.updater, Priority::Publication, compute).await?;
-        self.finish_build((round, index, base), shard, verification).await
+        let base_id = BlobId::Shard { version: round.get_input_version(), index, hash: base.hash };
+        let base_bytes = (self.storage.uses_deltas() && base.replacement.is_none()).then(|| inputs.get_base_bytes());
+        let compute = move |updater: &ShardUpdater| {
+            let shard = updater.compute_shard((index, base.rule), inputs, history, verifier.as_ref())?;
+            let (id, bytes) = &shard.blobs[0];
+            let delta =
+                base_bytes.and_then(|base| encode_delta((*id, bytes), (base_id, &base), bytes.len() / ROW_BYTES));
+            anyhow::Ok((shard, delta))
+        };
+        let (shard, delta) = self.compute.run_with(&self.updater, Priority::Publication, compute).await?;
+        self.finish_build((round, index, base), (shard, delta), verification).await
     }
 
-    /// Stores a computed shard and returns its build, or `None` after a memory error.
+    /// Stores a computed shard, whose exact rows may have a `delta`. Returns its build, or `None` after a memory error.
     async fn finish_build(
         &self,
         (round, index, base): (Round, u32, BaseShard),
-        ComputedShard { blobs, gram_sums, is_correct }: ComputedShard,
+        (ComputedShard { blobs, gram_sums, is_correct }, delta): (ComputedShard, Option<Payload>),
         verification: Verification,
     ) -> Result<Option<ShardBuild>> {
         let (version, ids) = (round.get_output_version(), blobs.iter().map(|(id, _)| *id).collect());
@@ -231,8 +239,36 @@ impl Builder {
             return Ok(None);
         }
         let build = ShardBuild { gram_sums, ..build };
-        self.store_build(build.clone(), verification, blobs).await?;
+        match delta {
+            Some(delta) => self.store_sparse_build(build.clone(), verification, (round, base), blobs, delta).await?,
+            None => self.store_build(build.clone(), verification, blobs).await?,
+        }
         Ok(Some(build))
+    }
+
+    /// Like [`Self::store_build`], if few rows differ from `base`. The exact shard, which is the first of `blobs`, has `delta`.
+    async fn store_sparse_build(
+        &self,
+        build: ShardBuild,
+        verification: Verification,
+        (round, base): (Round, BaseShard),
+        mut blobs: Vec<(BlobId, Payload)>,
+        delta: Payload,
+    ) -> Result<()> {
+        let ((id, bytes), (serving_id, serving_bytes)) = (blobs.remove(0), blobs.remove(0));
+        let (version, index, row_count) = (round.get_input_version(), build.index, bytes.len() / ROW_BYTES);
+        let store_serving_shard = async {
+            let mut delta = None;
+            if let Some(hash) = base.serving_hash {
+                let base_id = BlobId::ServingShard { version, index, hash, has_reversal: base.reversal_hash.is_some() };
+                let (base_bytes, bytes) = (self.storage.load_blob(base_id, &[]).await?, serving_bytes.clone());
+                let encode = move || encode_delta((serving_id, &bytes), (base_id, &base_bytes), row_count);
+                delta = self.compute.run(Priority::Publication, encode).await;
+            }
+            anyhow::Ok(self.storage.store_encoded_copies(serving_id, serving_bytes, delta).await?)
+        };
+        let store_shard = async { Ok(self.storage.store_encoded_copies(id, bytes, Some(delta)).await?) };
+        tokio::try_join!(self.store_build(build, verification, blobs), store_shard, store_serving_shard).map(drop)
     }
 
     /// Reports `build`, and stores the copies of its `blobs`.

@@ -61,6 +61,12 @@ impl AsRef<[u8]> for RowBytes {
     }
 }
 
+impl ShardInputs {
+    pub(super) fn get_base_bytes(&self) -> Payload {
+        self.base_bytes.clone()
+    }
+}
+
 impl ShardUpdater {
     pub(super) fn new(shared: &Shared, storage: Arc<Storage>) -> Self {
         Self {

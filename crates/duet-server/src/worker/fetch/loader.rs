@@ -40,7 +40,7 @@ const LOAD_CONCURRENCY: usize = 12;
 /// Up to this many workers form no groups, and each reads every shard from its holders.
 const MAX_UNGROUPED_WORKERS: usize = 12;
 /// After this long a shard is read from its holders instead of from the group.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A table outlives its version or the serving role by this long, for the fetches that are already on their way.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
@@ -56,8 +56,8 @@ pub(crate) struct TableLoader {
     leases: Arc<Semaphore>,
     faults: Arc<MemoryFaults>,
     view: Arc<View>,
-    network: Arc<Network>,
-    storage: Arc<Storage>,
+    pub(super) network: Arc<Network>,
+    pub(super) storage: Arc<Storage>,
     /// The table that is being loaded, or was loaded last.
     loading: watch::Sender<Option<Arc<Table>>>,
 }
@@ -86,7 +86,7 @@ impl TableLoader {
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        route(self, Self::handle_read_serving_shard)
+        route(self, Self::handle_read_serving_shard).merge(route(self, Self::handle_read_delta))
     }
 
     /// Keeps the tables current while this worker's role serves fetches, and frees their memory while it does not,
@@ -186,12 +186,18 @@ impl TableLoader {
 
     async fn handle_read_serving_shard(self: Arc<Self>, request: ReadServingShard) -> Result<Payload> {
         let ReadServingShard { version, shard_index } = request;
+        let table = self.load_requested_shard(version, shard_index).await?;
+        Ok(table.read_shard(table.get_shard(shard_index)?).await)
+    }
+
+    /// Returns the table of `version` once it has the shard that another worker asks for.
+    pub(super) async fn load_requested_shard(&self, version: Version, shard_index: u32) -> Result<Arc<Table>> {
         self.tables.request_version(version);
         let select = |table: &Option<Arc<Table>>| table.clone().filter(|table| table.get_version() >= version);
         let table = wait_for_value(&self.loading, select).await;
         ensure!(table.get_version() == version, "this worker has moved on from version {version}");
         self.load_shard(&table, shard_index, None).await?;
-        Ok(table.read_shard(table.get_shard(shard_index)?).await)
+        Ok(table)
     }
 
     async fn load_table(&self, table: &Arc<Table>) {
@@ -220,7 +226,7 @@ impl TableLoader {
     }
 
     /// Returns the active members of this worker's group.
-    fn list_group_members(&self) -> Vec<WorkerId> {
+    pub(super) fn list_group_members(&self) -> Vec<WorkerId> {
         let directory = self.view.get_directory(Side::Own);
         let members = directory.members.iter().filter(|member| member.range == self.view.get_range());
         let members = Vec::from_iter(members.filter(|member| member.role.serves_fetches()));
@@ -243,7 +249,10 @@ impl TableLoader {
         index: u32,
         relay: Option<WorkerId>,
     ) -> Result<[RowWidths; 2]> {
-        let bytes = self.read_source(table, index, relay).await?;
+        let bytes = match self.derive_shard(table, index, relay).await {
+            Some(bytes) => bytes,
+            None => self.read_source(table, index, relay).await?,
+        };
         table.write_shard(&self.compute, index, bytes).await
     }
 

@@ -1,5 +1,6 @@
 //! Keeps the published versions in memory as serving tables, and answers fetches from them.
 
+mod deltas;
 mod finality;
 mod helper;
 mod leader;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::aggregation::{RowWidths, WidthHistory};
@@ -27,6 +28,8 @@ pub(super) struct Table {
     pub(super) shard_indices: Range<u32>,
     /// One for each of `shard_indices`.
     pub(super) shards: Vec<Shard>,
+    /// The requests for deltas of this version that have failed, less those that have succeeded.
+    pub(super) excess_miss_count: AtomicI32,
     record_hash: Digest,
     min_width: Width,
     /// Bounds the number of tables in memory.
@@ -45,6 +48,8 @@ pub(super) struct Shard {
     trailer: Mutex<Vec<u8>>,
     /// What that state says about the range check, with indices in the shard.
     checked_rows: Mutex<BTreeMap<CheckPeriod, Vec<u32>>>,
+    /// The delta from which it was derived, if this worker passes it on.
+    pub(super) delta: Mutex<Option<Payload>>,
     /// The widths of its rows in the version's two rounds. They are set once the shard is in memory.
     pub(super) widths: OnceCell<[RowWidths; 2]>,
 }
@@ -67,6 +72,7 @@ impl Table {
             hash: Mutex::default(),
             trailer: Mutex::default(),
             checked_rows: Mutex::default(),
+            delta: Mutex::default(),
             widths: OnceCell::new(),
         };
         let shard_indices = range.get_shards(parameters.get_geometry());
@@ -82,6 +88,7 @@ impl Table {
             memory,
             shard_indices,
             shards,
+            excess_miss_count: AtomicI32::new(0),
             _lease: lease,
         }
     }
@@ -185,7 +192,7 @@ impl Table {
 }
 
 impl Shard {
-    fn read_bytes(&self, memory: &ServingTable) -> Vec<u8> {
+    pub(super) fn read_bytes(&self, memory: &ServingTable) -> Vec<u8> {
         let trailer = self.trailer.lock();
         let mut bytes = Vec::with_capacity(self.rows.len() * SERVING_ROW_BYTES + trailer.len());
         memory.read_rows(self.rows.clone()).for_each(|row| bytes.extend_from_slice(bytemuck::bytes_of(&row)));

@@ -44,6 +44,10 @@ pub trait Disk: Send + Sync {
     fn write_file(&self, name: String, bytes: Payload) -> BoxFuture<'_, io::Result<()>>;
     /// Returns the contents of the file `name`.
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>>;
+    /// Returns at least the first `size_bytes` bytes of the file `name`, or all that it has.
+    fn read_prefix(&self, name: String, _size_bytes: usize) -> BoxFuture<'_, io::Result<Payload>> {
+        self.read_file(name)
+    }
     /// Returns the contents of the file `name` as the device has them, and not as a cache does.
     fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.read_file(name)
@@ -163,6 +167,14 @@ impl Disk for FileSystemDisk {
 
     fn read_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {
         self.run_operation(name, |path| read_contents(File::open(path)?))
+    }
+
+    fn read_prefix(&self, name: String, size_bytes: usize) -> BoxFuture<'_, io::Result<Payload>> {
+        self.run_operation(name, move |path| {
+            let mut bytes = Vec::with_capacity(size_bytes);
+            File::open(path)?.take(size_bytes as u64).read_to_end(&mut bytes)?;
+            Ok(bytes.into())
+        })
     }
 
     fn read_uncached_file(&self, name: String) -> BoxFuture<'_, io::Result<Payload>> {

@@ -1,10 +1,12 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
+pub(crate) mod delta;
 pub(crate) mod disk;
 mod hang;
 mod reconstruction;
 mod repair;
 mod scrubber;
+mod shards;
 pub(crate) mod store;
 mod surplus;
 #[cfg(test)]
@@ -21,7 +23,7 @@ use duet_control::{DiskReserve, TIMING, WorkerId, WorkerInfo, may_use_reserve};
 use duet_ledger::BlobId;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Payload, Version, hash_bytes};
-use duet_transport::{Router, RpcError, Side};
+use duet_transport::{Method, Router, RpcError, Side};
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
@@ -87,7 +89,9 @@ impl Storage {
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         route(self, Self::handle_store_blob)
+            .merge(route(self, Self::handle_store_shard))
             .merge(route(self, Self::handle_read_blob))
+            .merge(route(self, Self::handle_read_delta))
             .merge(route(self, Self::handle_read_damaged_copy))
             .merge(route(self, Self::handle_read_damaged_copies))
             .merge(route(self, Self::handle_verify_copy))
@@ -110,6 +114,16 @@ impl Storage {
     /// Returns once `copy_count` workers have stored the blob durably. This worker is one of them, unless its copy would use
     /// the reserve while `copy_count` others have space.
     pub(crate) async fn store_copies(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
+        self.store_encoded_copies(id, bytes, None).await
+    }
+
+    /// Like [`Self::store_copies`], but the workers that have the base of `delta` get only that.
+    pub(crate) async fn store_encoded_copies(
+        &self,
+        id: BlobId,
+        bytes: Payload,
+        delta: Option<Payload>,
+    ) -> Result<(), Failure> {
         let status = self.view.get_status()?;
         let copy_count = status.copy_count as usize;
         if may_use_reserve(&id, status.next_version)
@@ -118,7 +132,13 @@ impl Storage {
         {
             return self.store_remotely(id, bytes, copy_count).await;
         }
-        tokio::try_join!(self.store_replicas(id, bytes.clone(), &[]), self.store_locally(id, bytes)).map(|_| ())
+        let store_own_copy = async {
+            match delta.clone() {
+                Some(delta) => self.store_own_copy(id, bytes.clone(), delta).await,
+                None => self.store_locally(id, bytes.clone()).await,
+            }
+        };
+        tokio::try_join!(self.store_encoded_replicas(id, (&bytes, delta.as_ref()), &[]), store_own_copy).map(|_| ())
     }
 
     /// Stores the copies of [`Self::store_copies`] that neither this worker nor the `other_holders` store.
@@ -126,6 +146,15 @@ impl Storage {
         &self,
         id: BlobId,
         bytes: Payload,
+        other_holders: &[WorkerId],
+    ) -> Result<(), Failure> {
+        self.store_encoded_replicas(id, (&bytes, None), other_holders).await
+    }
+
+    async fn store_encoded_replicas(
+        &self,
+        id: BlobId,
+        (bytes, delta): (&Payload, Option<&Payload>),
         other_holders: &[WorkerId],
     ) -> Result<(), Failure> {
         let status = self.view.get_status()?;
@@ -139,15 +168,33 @@ impl Storage {
             } else if candidates.is_empty() && !full_workers.is_empty() {
                 return Err(create_disk_full_failure());
             }
-            let store = self.network.call_hedged(Side::Own, &candidates, StoreBlob { id, bytes: bytes.clone() });
-            // Segments never stop arriving, so a worker with a slightly slow disk would always be awaited.
-            let (holder, ()) = match candidates.first().filter(|_| !matches!(id, BlobId::Segment(_))) {
-                Some(first) => self.network.measure_write(first.get_id(), bytes.len(), store).await?,
-                None => store.await?,
-            };
-            holders.push(holder);
+            if let Some(usual) = self.find_usual_holder(id, &holders) {
+                candidates.retain(|candidate| candidate.address != usual.address);
+                candidates.insert(0, usual);
+            }
+            let request = StoreBlob { id, bytes: bytes.clone() };
+            holders.push(match (id, delta) {
+                // Segments never stop arriving, so a worker with a slightly slow disk would always be awaited.
+                (BlobId::Segment(_), _) => self.network.call_hedged(Side::Own, &candidates, request).await?.0,
+                (_, None) => self.send_blob(&candidates, bytes.len(), request).await?.0,
+                (_, Some(delta)) => self.send_delta(id, (bytes, delta), candidates).await?,
+            });
         }
         Ok(())
+    }
+
+    /// Sends `request`, which has `byte_count` bytes, to one of `candidates`, and times the transfer to the first.
+    async fn send_blob<M: Method<Response = Result<T, Failure>> + Clone, T>(
+        &self,
+        candidates: &[WorkerInfo],
+        byte_count: usize,
+        request: M,
+    ) -> Result<(WorkerId, T), Failure> {
+        let store = self.network.call_hedged(Side::Own, candidates, request);
+        match candidates.first() {
+            Some(first) => self.network.measure_write(first.get_id(), byte_count, store).await,
+            None => store.await,
+        }
     }
 
     /// Stores `copy_count` copies on other workers that have space. Full workers, this one first, replace late or failed ones.
@@ -180,7 +227,7 @@ impl Storage {
         self: Arc<Self>,
         StoreBlob { id, bytes }: StoreBlob,
     ) -> Result<Result<(), Failure>> {
-        Ok(self.write_copy(id, check_hash(id, bytes)?, false).await)
+        Ok(self.write_copy(id, (check_hash(id, bytes)?, None), false).await)
     }
 
     pub(crate) async fn handle_read_blob(
@@ -236,16 +283,23 @@ impl Storage {
     }
 
     pub(crate) async fn store_locally(&self, id: BlobId, bytes: Payload) -> Result<(), Failure> {
-        self.write_copy(id, bytes, self.view.get_role().evaluates_uploads()).await
+        self.write_copy(id, (bytes, None), self.view.get_role().evaluates_uploads()).await
     }
 
     /// A segment stays in the page cache only if `may_evaluate`. The next one then reuses the pages, which takes a fifth of the
     /// time of new ones in a virtual machine (`journal/cost-of-a-byte.md`).
-    async fn write_copy(&self, id: BlobId, bytes: Payload, may_evaluate: bool) -> Result<(), Failure> {
+    async fn write_copy(
+        &self,
+        id: BlobId,
+        (bytes, delta): (Payload, Option<Payload>),
+        may_evaluate: bool,
+    ) -> Result<(), Failure> {
         self.check_space_for(&id)?;
         // The disk can become full while a segment waits for earlier ones.
         let is_allowed = || self.check_space_for(&id).is_ok();
-        self.store.write_conditionally(id, bytes, is_allowed).await.map_err(|error| match is_out_of_space(&error) {
+        self.store.write_conditionally(id, (bytes, delta), is_allowed).await.map_err(|error| match is_out_of_space(
+            &error,
+        ) {
             true => create_disk_full_failure(),
             false => Failure::from_outage("a worker cannot write to its disk", error),
         })?;

@@ -13,6 +13,7 @@ use futures::future::join_all;
 use tokio::sync::{SemaphorePermit, watch};
 
 use super::Storage;
+use super::delta::{MAX_READ_CHAIN_LENGTH, decode_verified_chain, find_delta_base, reconstruct_delta};
 use super::reconstruction::reconstruct_blob;
 use crate::api::{ReadDamagedCopies, ReadDamagedCopy};
 use crate::worker::compute::Priority;
@@ -26,12 +27,15 @@ const RECONSTRUCTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A verified blob, and the permit that bounds its memory until it is stored.
 type RestoredBlob<'a> = (Payload, SemaphorePermit<'a>);
 
+/// The number of damaged copies that do not determine a file, and the end of the error message.
+type Damage = (usize, String);
+
 impl Storage {
     /// Copies the blob `id` to this worker's disk, where it replaces any damaged copy.
     pub(crate) async fn restore_blob(&self, id: BlobId) -> Result<()> {
         let mut cordoned_holders = BTreeSet::new();
         let own_error = match self.restore_from_operator(id, &mut cordoned_holders).await {
-            Ok((bytes, _permit)) => return Ok(self.store_locally(id, bytes).await?),
+            Ok((bytes, _permit)) => return Ok(self.store_compactly(id, bytes).await?),
             Err(error) => error,
         };
         let peer_error = watch::Sender::new(None);
@@ -42,7 +46,7 @@ impl Storage {
                 result.with_context(|| format!("{own_error:#}"))?
             }
         };
-        Ok(self.store_locally(id, bytes).await?)
+        Ok(self.store_compactly(id, bytes).await?)
     }
 
     /// Reads from this operator's nodes that are not cordoned, and adds the other holders to `cordoned_holders`.
@@ -91,27 +95,44 @@ impl Storage {
         }
         let error = wait_for_value(peer_error, Clone::clone).await;
         let permit = self.fallback_restores.acquire().await?;
-        let mut copies = self.collect_damaged_copies(id).await;
-        // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
-        let (mut bytes, mut refusal) = (self.combine_copies(id, &copies).await, String::new());
-        if bytes.is_none() {
-            match self.request_peer_copies(id).await {
-                Ok(peer_copies) => {
-                    copies.extend(peer_copies);
-                    bytes = self.combine_copies(id, &copies).await;
-                }
-                Err(error) => refusal = format!("; the other operator sent none of its own: {error:#}"),
-            }
-        }
-        if let Some(bytes) = bytes {
-            return Ok((bytes, permit));
-        }
-        let damaged_count = copies.len();
-        drop((permit, copies));
+        let (damaged_count, refusal) = match self.reconstruct_chain(id).await {
+            Ok(bytes) => return Ok((bytes, permit)),
+            Err(damage) => damage,
+        };
+        drop(permit);
         if damaged_count > 0 {
             tokio::time::sleep(RECONSTRUCTION_RETRY_DELAY).await;
         }
         bail!("from the other operator: {error}; {damaged_count} damaged copies do not determine it{refusal}")
+    }
+
+    /// Reconstructs the file of `blob` and, as long as the result is a delta, that of its base.
+    async fn reconstruct_chain(&self, blob: BlobId) -> Result<Payload, Damage> {
+        let mut chain = vec![(blob, self.reconstruct_file(blob, blob).await?)];
+        while let Some(base) = chain.last().and_then(|(id, bytes)| find_delta_base(*id, bytes))
+            && chain.len() < MAX_READ_CHAIN_LENGTH
+        {
+            chain.push((base, self.reconstruct_file(blob, base).await?));
+        }
+        if chain.len() == 1 {
+            return Ok(chain.remove(0).1);
+        }
+        let bytes = self.compute.run(Priority::Evaluation, move || decode_verified_chain(&chain)).await;
+        bytes.map(Payload::from).map_err(|error| (1, format!("; {error:#}")))
+    }
+
+    /// Returns an intact file of `id`, whole or a delta, from what the holders of `blob` have of it.
+    async fn reconstruct_file(&self, blob: BlobId, id: BlobId) -> Result<Payload, Damage> {
+        let mut copies = self.collect_damaged_copies(blob, id).await;
+        // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
+        if let Some(bytes) = self.combine_copies(id, &copies).await {
+            return Ok(bytes);
+        }
+        match self.request_peer_copies(blob, id).await {
+            Ok(peer_copies) => copies.extend(peer_copies),
+            Err(error) => return Err((copies.len(), format!("; the other operator sent none of its own: {error:#}"))),
+        }
+        self.combine_copies(id, &copies).await.ok_or((copies.len(), String::new()))
     }
 
     pub(super) async fn handle_read_damaged_copy(
@@ -124,34 +145,40 @@ impl Storage {
 
     pub(super) async fn handle_read_damaged_copies(
         self: Arc<Self>,
-        ReadDamagedCopies { id }: ReadDamagedCopies,
+        ReadDamagedCopies { blob, id }: ReadDamagedCopies,
     ) -> Result<Vec<Payload>> {
         ensure!(self.identity.shares_damaged_copies, "this worker runs without --share-damaged-copies");
-        Ok(self.collect_damaged_copies(id).await)
+        Ok(self.collect_damaged_copies(blob, id).await)
     }
 
-    /// Returns what is left of this operator's copies. A cordoned worker's counts, because a bad disk causes both.
-    async fn collect_damaged_copies(&self, id: BlobId) -> Vec<Payload> {
-        let holders = self.locate_blob(id).await.unwrap_or_default();
+    /// Returns what is left of the file `id` on this operator's holders of `blob`. A cordoned worker's counts, because a bad
+    /// disk causes both.
+    async fn collect_damaged_copies(&self, blob: BlobId, id: BlobId) -> Vec<Payload> {
+        let holders = self.locate_blob(blob).await.unwrap_or_default();
         let calls = (holders.into_iter().take(MAX_COPIES_PER_OPERATOR)).map(|holder| {
             self.network.call_cordoned_worker(Side::Own, holder, ReadDamagedCopy { id }, TIMING.attempt_timeout)
         });
         join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 
-    async fn request_peer_copies(&self, id: BlobId) -> Result<Vec<Payload>> {
+    async fn request_peer_copies(&self, blob: BlobId, id: BlobId) -> Result<Vec<Payload>> {
         let peer = self.choose_peer().context("it has no available worker")?;
-        let mut copies =
-            self.network.call_worker(Side::Peer, peer, ReadDamagedCopies { id }, 2 * TIMING.attempt_timeout).await?;
+        let mut copies = self
+            .network
+            .call_worker(Side::Peer, peer, ReadDamagedCopies { blob, id }, 2 * TIMING.attempt_timeout)
+            .await?;
         copies.truncate(MAX_COPIES_PER_OPERATOR);
         Ok(copies)
     }
 
     async fn combine_copies(&self, id: BlobId, copies: &[Payload]) -> Option<Payload> {
         let (copy_count, copies) = (copies.len(), copies.to_vec());
-        let combine = move || reconstruct_blob(id.get_hash(), &copies.iter().map(|copy| &copy[..]).collect::<Vec<_>>());
+        let combine = move || {
+            let copies = Vec::from_iter(copies.iter().map(|copy| &copy[..]));
+            reconstruct_delta(id, &copies).or_else(|| reconstruct_blob(id.get_hash(), &copies).map(Payload::from))
+        };
         let bytes = self.compute.run(Priority::Evaluation, combine).await?;
         tracing::warn!(?id, copy_count, "reconstructed a blob from damaged copies");
-        Some(bytes.into())
+        Some(bytes)
     }
 }

@@ -79,7 +79,14 @@ impl Disk for CappedDisk {
 #[tokio::test(start_paused = true)]
 async fn a_burst_of_segments_on_a_capped_disk_delays_neither_a_list_nor_later_segments_for_long() {
     let limits = DiskLimits { max_bytes: None, reserve: DiskReserve::compute(0, 1, 1) };
-    let store = BlobStore::open(WorkerId(1), Box::<CappedDisk>::default(), limits, Arc::default(), Default::default());
+    let store = BlobStore::open(
+        WorkerId(1),
+        Box::<CappedDisk>::default(),
+        limits,
+        Arc::new(Compute::create_inline(|| Duration::ZERO)),
+        Arc::default(),
+        Default::default(),
+    );
     let (store, bytes) = (Arc::new(store.unwrap()), Payload::from(vec![0; 2 << 20]));
     let hash = hash_bytes(&bytes);
     let measure_write = async |id| {

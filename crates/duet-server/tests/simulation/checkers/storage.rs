@@ -14,6 +14,7 @@ use duet_transport::Method;
 use crate::disk::Files;
 use crate::endpoint::Message;
 use crate::topology::{NodeId, PARTIES, Topology};
+use crate::trace::count_occurrence;
 
 /// The number of latest versions whose shards stay on disk.
 const RETAINED_MODEL_COUNT: u64 = 2;
@@ -40,6 +41,8 @@ pub struct StorageChecker {
     proxied_requests: BTreeMap<(NodeId, WorkerId, String), RequestTimes>,
     /// The files of which a deletion has left an operator fewer than `copy_count` copies.
     deleted_files: BTreeSet<String>,
+    /// The copies that have been the base of a delta. Their files can outlast their deletion by any time.
+    bases: BTreeSet<(NodeId, String)>,
     /// The parts of the operator updates of the latest rounds that had any.
     applied_parts: VecDeque<Vec<BlobId>>,
 }
@@ -54,6 +57,7 @@ impl StorageChecker {
             verified_copies: BTreeMap::new(),
             proxied_requests: BTreeMap::new(),
             deleted_files: BTreeSet::new(),
+            bases: BTreeSet::new(),
             applied_parts: VecDeque::new(),
         }
     }
@@ -77,6 +81,27 @@ impl StorageChecker {
         let losses =
             self.writers.iter().filter(|(name, writers)| writers.contains(&worker) && !files.has_intact_copy(name));
         self.lost_copies.extend(losses.map(|(name, _)| (worker, name.clone())));
+    }
+
+    /// Call this when `worker` has written `name` to its `files`. That can be a delta, and can repair others.
+    pub fn observe_chains(&mut self, worker: NodeId, name: &str, files: &Files) {
+        if !name.starts_with("shard-") && !name.starts_with("serving-") && !name.starts_with("marked-") {
+            return;
+        }
+        files.list_dependents(name).for_each(|other| _ = self.lost_copies.remove(&(worker, other.clone())));
+        if let Some(base) = files.list_chain(name).nth(1) {
+            count_occurrence("delta file");
+            self.bases.insert((worker, base));
+            self.observe_losses(worker, files);
+        }
+    }
+
+    /// Call this before `worker` deletes `name` from its `files`.
+    pub fn check_dependents(&self, worker: NodeId, name: &str, files: &Files) {
+        let is_stored = |other: &String| self.writers.get(other).is_some_and(|writers| writers.contains(&worker));
+        let dependent = (self.bases.contains(&(worker, name.to_owned())))
+            .then(|| files.list_dependents(name).find(|other| self.is_needed(other) && is_stored(other)));
+        assert_eq!(dependent.flatten(), None, "{worker:?} deleted {name}, which is the base of a needed file");
     }
 
     /// Call this when `request` from `client` arrives at `server`, at the virtual `time`.
@@ -122,6 +147,9 @@ impl StorageChecker {
         };
         let writers = self.writers.entry(name.to_owned()).or_default();
         writers.remove(&worker);
+        if self.bases.contains(&(worker, name.to_owned())) {
+            return count_occurrence("deletion of a base");
+        }
         let copies = writers.iter().filter(|other| other.get_party() == worker.get_party());
         let copies = copies.map(|other| (*other, name.to_owned()));
         let copies = copies.filter(|copy| !self.lost_copies.contains(copy) || is_verified(copy));

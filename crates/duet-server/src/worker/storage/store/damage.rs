@@ -11,6 +11,7 @@ use duet_ledger::BlobId;
 use duet_protocol::{Payload, hash_bytes};
 use tokio::time::Instant;
 
+use super::shard_files::ReadMode;
 use super::{BlobStore, Entry, format_name};
 use crate::worker::storage::disk::{is_disk_error, is_file_absent, is_file_unreadable};
 
@@ -57,13 +58,9 @@ impl BlobStore {
         self.watch_read(read).await
     }
 
-    pub(super) async fn verify_read(
-        &self,
-        id: BlobId,
-        read: impl Future<Output = io::Result<Payload>>,
-    ) -> Result<Payload> {
+    pub(super) async fn verify_read(&self, id: BlobId, mode: ReadMode) -> Result<Payload> {
         let start_time = Instant::now();
-        let (error, is_missing) = match self.watch_read(read).await {
+        let (error, is_missing) = match self.read_contents(id, mode).await {
             Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => return Ok(bytes),
             Ok(_) => (anyhow!("the file has another hash"), false),
             Err(error) if is_file_unreadable(&error) => (error.into(), false),
@@ -89,7 +86,7 @@ impl BlobStore {
     }
 
     /// Runs `read`, and reports a failure of the disk to the primary.
-    async fn watch_read<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    pub(super) async fn watch_read<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let result = self.timer.watch(self.hang_detector.watch_read(read)).await;
         if result.as_ref().is_err_and(is_disk_error) {
             *self.read_failure_time.lock() = Some(Instant::now());

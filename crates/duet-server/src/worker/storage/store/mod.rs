@@ -3,9 +3,13 @@
 //! Each blob is one file, whose name holds its hash. A file gets that name only after it is synced, and is verified on
 //! every read, so an old, partial or corrupt disk can lack blobs but never supplies a wrong one. A file that fails stays
 //! as a damaged copy, which counts for nothing until `repair` needs it. Only an intact copy or garbage collection removes it,
-//! or `surplus` once other workers have verified theirs.
+//! or `surplus` once other workers have verified theirs. The file of a shard may be a delta (`shard_files`).
 
 mod damage;
+#[cfg(test)]
+mod delta_tests;
+mod family;
+mod shard_files;
 mod surplus;
 #[cfg(test)]
 mod tests;
@@ -26,11 +30,14 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio::time::Instant;
 
 use self::damage::MARKER_PREFIX;
+use self::family::{Encoding, FamilyKey, ShardFile};
+use self::shard_files::{ReadMode, ShardFiles};
 use super::disk::{Disk, TEMPORARY_PREFIX, is_file_absent, is_process_error};
 use super::hang::HangDetector;
 use super::timer::OperationTimer;
 use crate::legacy::LEDGER_RECORD_V1_FILE;
 use crate::record_page::RecordPage;
+use crate::worker::compute::Compute;
 use crate::worker::events::EventQueue;
 use crate::worker::ledger_record::LEDGER_RECORD_FILE;
 use crate::worker::model_record::MODEL_RECORD_FILE;
@@ -54,6 +61,8 @@ pub(crate) struct DiskLimits {
 pub(crate) struct BlobStore {
     worker: WorkerId,
     disk: Box<dyn Disk>,
+    compute: Arc<Compute>,
+    shard_files: ShardFiles,
     /// The release records that the directory held when it was opened.
     release_files: Vec<String>,
     has_ledger_record_v1: bool,
@@ -84,6 +93,7 @@ pub(crate) struct BlobStore {
 #[derive(Default)]
 struct Inventory {
     entries: BTreeMap<BlobId, Entry>,
+    /// The size of the blobs that are not in [`ShardFiles`].
     total_bytes: u64,
 }
 
@@ -100,6 +110,7 @@ impl BlobStore {
         worker: WorkerId,
         disk: Box<dyn Disk>,
         limits: DiskLimits,
+        compute: Arc<Compute>,
         events: Arc<EventQueue>,
         corrupt_blobs: Counter,
     ) -> Result<Self> {
@@ -119,7 +130,12 @@ impl BlobStore {
                 None => tracing::warn!(name, "ignoring a file that is not a blob"),
             }
         }
+        let shard_files = ShardFiles::default();
         for (id, entry) in &mut inventory.entries {
+            if let Some(key) = FamilyKey::from_blob(*id) {
+                let file = ShardFile { encoding: Encoding::Unknown, size_bytes: entry.size_bytes, is_retired: false };
+                shard_files.set_file(key, *id, Some(file));
+            }
             let lacks_contents = entry.size_bytes == 0 && id.get_hash() != hash_bytes(&[]);
             entry.is_damaged = lacks_contents || markers.contains_key(id);
         }
@@ -127,6 +143,8 @@ impl BlobStore {
         Ok(Self {
             worker,
             disk,
+            compute,
+            shard_files,
             release_files,
             has_ledger_record_v1,
             record_pages,
@@ -181,7 +199,7 @@ impl BlobStore {
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {
-        self.inventory.lock().total_bytes
+        self.inventory.lock().total_bytes + self.shard_files.get_total_bytes()
     }
 
     pub(super) fn set_reserve(&self, reserve: DiskReserve) {
@@ -223,14 +241,15 @@ impl BlobStore {
 
     /// Returns once `bytes`, which must have the hash in `id`, would survive a loss of power.
     pub(crate) async fn write(self: &Arc<Self>, id: BlobId, bytes: Payload) -> io::Result<()> {
-        self.write_conditionally(id, bytes, || true).await
+        self.write_conditionally(id, (bytes, None), || true).await
     }
 
-    /// Like [`Self::write`], but fails with `StorageFull` unless `is_allowed` holds when the write leaves the queue.
+    /// Like [`Self::write`], but fails with `StorageFull` unless `is_allowed` holds when the write leaves the queue. The
+    /// file may be the `delta` instead, which the caller has verified against this worker's base.
     pub(super) async fn write_conditionally(
         self: &Arc<Self>,
         id: BlobId,
-        bytes: Payload,
+        (bytes, delta): (Payload, Option<Payload>),
         is_allowed: impl FnOnce() -> bool,
     ) -> io::Result<()> {
         // A segment waits here, where its caller can cancel it, so that a saturated disk builds no queue of abandoned writes.
@@ -246,8 +265,8 @@ impl BlobStore {
         let task = async move {
             let _permit = permit.expect("the semaphore is never closed");
             let _guard = store.get_file_lock(&id).read().await;
-            let write = store.write_file(format_name(id), bytes.clone());
-            write.await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
+            let write = store.write_blob_file(id, bytes, delta);
+            let (bytes, _family_guard) = write.await.inspect_err(|_| _ = store.leftovers.lock().insert(id))?;
             let result =
                 if store.needs_read_back(&id) { store.read_back(format_name(id), &bytes).await } else { Ok(()) };
             if result.as_ref().is_err_and(is_process_error) {
@@ -267,15 +286,15 @@ impl BlobStore {
     pub(crate) async fn read(self: &Arc<Self>, id: BlobId) -> Result<Payload> {
         ensure!(self.contains(&id), "this worker does not store {id:?}");
         let store = self.clone();
-        tokio::spawn(async move { store.verify_read(id, store.disk.read_file(format_name(id))).await }).await?
+        tokio::spawn(async move { store.verify_read(id, ReadMode::Cached).await }).await?
     }
 
     /// Does the same as [`Self::read`], but bypasses the page cache.
     pub(super) async fn read_uncached(&self, id: BlobId) -> Result<Payload> {
-        self.verify_read(id, self.disk.read_uncached_file(format_name(id))).await
+        self.verify_read(id, ReadMode::Uncached).await
     }
 
-    /// Returns the readable parts of this worker's copy, damaged or not, without verification.
+    /// Returns the readable parts of this worker's file of `id`, damaged or not, without verification.
     pub(super) async fn salvage(&self, id: BlobId) -> Option<Payload> {
         self.hang_detector.watch_read(self.disk.salvage_file(format_name(id))).await.ok()
     }
@@ -298,9 +317,9 @@ impl BlobStore {
         }
         let leftovers = std::mem::take(&mut *self.leftovers.lock());
         for id in leftovers.into_iter().filter(|id| !self.contains(id)) {
-            match self.disk.read_file(format_name(id)).await {
+            match self.read_contents(id, ReadMode::Leftover).await {
                 Ok(bytes) if hash_bytes(&bytes) == id.get_hash() => _ = self.write(id, bytes).await,
-                Err(error) if is_file_absent(&error) => {}
+                Err(error) if is_file_absent(&error) => self.retire_absent_file(id).await,
                 Err(error) if error.kind() == io::ErrorKind::NotFound || is_process_error(&error) => {
                     _ = self.leftovers.lock().insert(id)
                 }
@@ -337,8 +356,16 @@ impl BlobStore {
         }
     }
 
+    async fn retire_absent_file(&self, id: BlobId) {
+        if let Some(key) = FamilyKey::from_blob(id) {
+            self.retire_file(key, id).await;
+        }
+    }
+
     async fn remove_unlisted_file(&self, id: BlobId) {
-        if let Err(error) = self.disk.remove_file(format_name(id)).await {
+        if let Some(key) = FamilyKey::from_blob(id) {
+            self.retire_file(key, id).await;
+        } else if let Err(error) = self.disk.remove_file(format_name(id)).await {
             tracing::warn!(?id, %error, "cannot delete a blob");
             self.leftovers.lock().insert(id);
         }
@@ -357,11 +384,14 @@ impl Inventory {
     fn insert(&mut self, id: BlobId, size_bytes: u64, is_damaged: bool) {
         self.remove(&id);
         self.entries.insert(id, Entry { size_bytes, insertion_time: Instant::now(), is_damaged, deletion_id: None });
-        self.total_bytes += size_bytes;
+        self.total_bytes += FamilyKey::from_blob(id).map_or(size_bytes, |_| 0);
     }
 
     fn remove(&mut self, id: &BlobId) -> bool {
-        self.entries.remove(id).inspect(|entry| self.total_bytes -= entry.size_bytes).is_some()
+        let entry = self.entries.remove(id);
+        self.total_bytes -=
+            entry.as_ref().filter(|_| FamilyKey::from_blob(*id).is_none()).map_or(0, |entry| entry.size_bytes);
+        entry.is_some()
     }
 }
 
@@ -386,7 +416,8 @@ pub fn format_name(id: BlobId) -> String {
     }
 }
 
-fn parse_name(name: &str) -> Option<BlobId> {
+/// Returns the blob that the file `name` holds.
+pub fn parse_name(name: &str) -> Option<BlobId> {
     let (coordinates, hash) = name.rsplit_once('-')?;
     let hash = hash.parse().ok()?;
     let id = match coordinates.split('-').collect::<Vec<_>>()[..] {

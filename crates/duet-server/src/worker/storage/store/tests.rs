@@ -17,7 +17,15 @@ const CONTENTS: &[u8] = b"contents";
 fn open_store(data_directory: &Path, max_bytes: Option<u64>) -> Result<Arc<BlobStore>> {
     let limits = DiskLimits { max_bytes, reserve: DiskReserve::compute(0, 1, 1) };
     let disk = Box::new(FileSystemDisk::open(data_directory, Digest::default())?);
-    BlobStore::open(WorkerId(1), disk, limits, Arc::default(), Counter::default()).map(Arc::new)
+    BlobStore::open(
+        WorkerId(1),
+        disk,
+        limits,
+        Arc::new(Compute::create_inline(|| Duration::ZERO)),
+        Arc::default(),
+        Counter::default(),
+    )
+    .map(Arc::new)
 }
 
 fn get_blob_directory(data_directory: &Path) -> PathBuf {
@@ -109,7 +117,14 @@ async fn the_scrubber_finds_damage_that_the_page_cache_hides() {
 
     let id = BlobId::List { round: Round(0), hash: hash_bytes(CONTENTS) };
     let limits = DiskLimits { max_bytes: None, reserve: DiskReserve::compute(0, 1, 1) };
-    let store = BlobStore::open(WorkerId(1), Box::new(CachingDisk(id)), limits, Arc::default(), Counter::default());
+    let store = BlobStore::open(
+        WorkerId(1),
+        Box::new(CachingDisk(id)),
+        limits,
+        Arc::new(Compute::create_inline(|| Duration::ZERO)),
+        Arc::default(),
+        Counter::default(),
+    );
     let store = Arc::new(store.unwrap());
     assert!(store.read(id).await.is_ok());
     tokio::time::timeout(Duration::from_secs(10), run_scrubber(store.clone())).await.unwrap_err();
@@ -188,7 +203,17 @@ impl Disk for Arc<FaultyDisk> {
 
 fn open_faulty_store(disk: &Arc<FaultyDisk>, row_count: u32) -> Arc<BlobStore> {
     let limits = DiskLimits { max_bytes: None, reserve: DiskReserve::compute(row_count, 1, 1) };
-    Arc::new(BlobStore::open(WorkerId(1), Box::new(disk.clone()), limits, Arc::default(), Counter::default()).unwrap())
+    Arc::new(
+        BlobStore::open(
+            WorkerId(1),
+            Box::new(disk.clone()),
+            limits,
+            Arc::new(Compute::create_inline(|| Duration::ZERO)),
+            Arc::default(),
+            Counter::default(),
+        )
+        .unwrap(),
+    )
 }
 
 #[tokio::test(start_paused = true)]
@@ -253,7 +278,7 @@ async fn a_burst_of_small_segments_leaves_inodes_for_three_versions_of_the_large
     let store = open_faulty_store(&disk, 0);
     let write_segment = |epoch| {
         let id = BlobId::Segment(SegmentId { epoch, hash: hash_bytes(CONTENTS) });
-        store.write_conditionally(id, CONTENTS.to_vec().into(), || store.has_space())
+        store.write_conditionally(id, (CONTENTS.to_vec().into(), None), || store.has_space())
     };
     // Outside of the runtime's budget for one poll, so that all writes are queued before the first one starts.
     let results = tokio::task::unconstrained(join_all((0..FAULTY_DISK_INODE_COUNT).map(write_segment))).await;
