@@ -27,7 +27,8 @@ mod stall;
 mod worker;
 
 pub use admin::{
-    Admin, CatalogOutcome, CatalogRequest, ClusterStatus, CoordinatorStatus, MissingVersionError, Restore,
+    Admin, CatalogOutcome, CatalogRequest, ClusterStatus, CoordinatorStatus, InitialModel, MissingVersionError,
+    ModelReader, Restore,
 };
 pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_min_height};
 pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};

@@ -100,18 +100,6 @@ impl Admin {
         Ok(updates.iter().flat_map(BlobId::list_update_parts).find(|id| id.get_hash() == hash))
     }
 
-    /// Like [`Admin::download_model`], but without the changes that the guard has marked in `version`.
-    pub async fn download_corrected_model(&self, version: Version) -> Result<Vec<Row>> {
-        let (record, manifest) = self.get_model(version).await?;
-        let mut rows = self.download_shards(&record, &manifest).await?;
-        if let Some(reversal) = manifest.get_reversal(version) {
-            for part in self.download_parts(&reversal, &record).await? {
-                part.apply_to(reversal.origin, 0, &mut rows);
-            }
-        }
-        Ok(rows)
-    }
-
     /// Returns the parts of `update`, whose rows are in the version of `record`.
     async fn download_parts(&self, update: &OperatorUpdate, record: &VersionRecord) -> Result<Vec<UpdatePart>> {
         let row_count = record.get_geometry(&self.deployment).row_count;

@@ -30,8 +30,8 @@ impl Admin {
                 errors.lock().clear();
             }
             let workers = self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?.workers;
-            let stores: Vec<_> = (blobs.iter().enumerate())
-                .map(|(index, &(id, bytes))| self.store_blob(list_targets(&workers, index), id, bytes, &errors))
+            let stores: Vec<_> = (blobs.iter())
+                .map(|&(id, bytes)| self.store_blob(list_targets(&workers, id), id, bytes, &errors))
                 .collect();
             let results: Vec<bool> = stream::iter(stores).buffered(TRANSFER_CONCURRENCY).collect().await;
             blobs =
@@ -63,13 +63,14 @@ impl Admin {
     }
 }
 
-/// Returns the addresses of the active `workers`, in the order for the blob at `blob_index`. Full and faulty ones are last.
-fn list_targets(workers: &[WorkerStatus], blob_index: usize) -> Vec<&str> {
+/// Returns the addresses of the active `workers`, in the order for the shard of the blob `id`. Full and faulty ones are last.
+fn list_targets(workers: &[WorkerStatus], id: BlobId) -> Vec<&str> {
+    let shard_index = id.get_file_id().map_or(0, |(_, index)| index as usize);
     let active = workers.iter().filter(|worker| worker.state == WorkerState::Active && !worker.is_draining);
     let (healthy, others): (Vec<_>, Vec<_>) =
         active.partition(|worker| worker.load.has_space && worker.deferred_fault.is_none());
     let rotated = [healthy, others].into_iter().flat_map(|mut group| {
-        let offset = blob_index % group.len().max(1);
+        let offset = shard_index % group.len().max(1);
         group.rotate_left(offset);
         group
     });

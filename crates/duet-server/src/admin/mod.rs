@@ -4,23 +4,23 @@ mod abandonment;
 mod catalog;
 mod changes;
 mod distribution;
+mod model;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_dpf::Row;
 use duet_ledger::{BlobId, Change, Manifest, RetainedModel};
 use duet_protocol::{
     Deployment, Geometry, Party, Payload, Round, SignedVersion, UploadId, Version, VersionRecord, decode_list,
     hash_bytes,
 };
 use duet_transport::{Client, Side};
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 pub use self::catalog::{CatalogOutcome, CatalogRequest};
 pub use self::changes::Restore;
+pub use self::model::{InitialModel, ModelReader};
 use crate::PrimaryClient;
 use crate::api::{
     Configure, ConfirmLedger, FindLostData, GetHead, GetLedgerStatus, GetManifest, GetReplicaStatus, GetVersion,
@@ -151,17 +151,6 @@ impl Admin {
         Ok(decode_list(&self.download_blob(BlobId::List { round, hash }).await?)?)
     }
 
-    /// Returns the rows of a published version from this operator's workers, verified against its record.
-    pub async fn download_model(&self, version: Version) -> Result<Vec<Row>> {
-        let (record, manifest) = self.get_model(version).await?;
-        self.download_shards(&record, &manifest).await
-    }
-
-    /// Returns the verified record of a version whose model is retained, even if its list no longer is.
-    pub async fn get_model_record(&self, version: Version) -> Result<VersionRecord> {
-        Ok(self.get_model(version).await?.0)
-    }
-
     /// Returns the same client, which cuts the parts of operator updates for the shards of `geometry`.
     pub fn with_geometry(&self, geometry: Geometry) -> Result<Self> {
         Ok(Self { deployment: self.deployment.with_geometry(geometry)?, ..self.clone() })
@@ -181,18 +170,6 @@ impl Admin {
         Ok((model.get_record().clone(), model.verify_manifest(&self.deployment)?.clone()))
     }
 
-    async fn download_shards(&self, record: &VersionRecord, manifest: &Manifest) -> Result<Vec<Row>> {
-        let mut rows: Vec<Row> = bytemuck::zeroed_vec(record.get_geometry(&self.deployment).row_count as usize);
-        let mut remainder: &mut [u8] = bytemuck::cast_slice_mut(&mut rows);
-        let downloads: Vec<_> =
-            BlobId::list_shards(record.version, &manifest.shards).map(|id| self.download_blob(id)).collect();
-        let mut shards = stream::iter(downloads).buffered(TRANSFER_CONCURRENCY);
-        while let Some(shard) = shards.try_next().await? {
-            remainder.split_off_mut(..shard.len()).context("the shards exceed the catalog")?.copy_from_slice(&shard);
-        }
-        Ok(rows)
-    }
-
     /// Returns the versions that [`Admin::download_model`] can return, oldest first.
     pub async fn list_models(&self) -> Result<Vec<RetainedModel>> {
         let mut models = self.list_retained_models().await?;
@@ -203,31 +180,6 @@ impl Admin {
     /// Returns [`Admin::list_models`] together with the incomplete models, so the last one is always the latest.
     pub async fn list_retained_models(&self) -> Result<Vec<RetainedModel>> {
         Ok(self.primary.call_with_retry(ListModels {}, CALL_TIMEOUT).await?)
-    }
-
-    /// Gives this operator's workers the version 0 that the deployment's `initial_model_hash` names.
-    pub async fn import_model(&self, rows: &[Row]) -> Result<()> {
-        let parameters = self.deployment.get_first_parameters();
-        let expected_hash = parameters.initial_model_hash.context("the deployment has no initial_model_hash")?;
-        let shards = split_shards(parameters, rows)?;
-        let manifest: Vec<_> = shards.iter().map(|shard| hash_bytes(shard)).collect();
-        let model_hash = VersionRecord::compute_model_hash(&manifest);
-        ensure!(
-            model_hash == expected_hash,
-            "the model has hash {model_hash}, expected initial_model_hash={expected_hash}"
-        );
-        let LedgerStatus { published_version, .. } =
-            self.primary.call_with_retry(GetLedgerStatus {}, CALL_TIMEOUT).await?;
-        if let Some(version) = published_version.filter(|&version| version > Version(0)) {
-            anyhow::bail!("version {version} is already published, and an import can only provide version 0");
-        }
-        self.distribute_blobs(BlobId::list_shards(Version(0), &manifest).zip(shards).collect()).await
-    }
-
-    /// Returns the `initial_model_hash` of a deployment with `parameters` that starts from `rows`.
-    pub fn compute_model_hash(parameters: &duet_protocol::Parameters, rows: &[Row]) -> Result<duet_protocol::Digest> {
-        let manifest: Vec<_> = split_shards(parameters, rows)?.into_iter().map(hash_bytes).collect();
-        Ok(VersionRecord::compute_model_hash(&manifest))
     }
 
     /// Changes a setting.
@@ -270,14 +222,4 @@ impl Admin {
         }
         bail!("no worker has a readable copy of {id:?}: {errors:?}")
     }
-}
-
-fn split_shards<'a>(parameters: &duet_protocol::Parameters, rows: &'a [Row]) -> Result<Vec<&'a [u8]>> {
-    let catalog_rows = parameters.catalog_rows;
-    ensure!(
-        rows.len() == catalog_rows as usize,
-        "the model has {} rows, expected catalog_rows={catalog_rows}",
-        rows.len()
-    );
-    Ok(rows.chunks(parameters.get_shard_rows(0).len()).map(bytemuck::cast_slice).collect())
 }

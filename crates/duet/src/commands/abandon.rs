@@ -115,11 +115,14 @@ fn read_shards(
         "{} lacks lanes or rows, expected a .safetensors export with catalog_rows={catalog_rows}",
         path.display()
     );
-    let mut rows = vec![[0; LANE_COUNT]; file.get_row_count()];
-    file.write_rows(&parameters.learning, Some(&deployment.get_id().to_string()), &mut rows)
-        .with_context(|| format!("cannot take rows from {}", path.display()))?;
+    let read_shard = |index: &u32| {
+        let (range, deployment_id) = (parameters.get_shard_rows(*index), deployment.get_id().to_string());
+        let mut rows = vec![[0; LANE_COUNT]; range.len()];
+        file.write_rows_at(&parameters.learning, Some(&deployment_id), range.start, &mut rows).map(|()| rows)
+    };
+    let shards = indices.iter().map(read_shard).collect::<Result<_>>();
+    let shards = shards.with_context(|| format!("cannot take rows from {}", path.display()))?;
     let shard_indices = IndexSet::from_iter(indices.iter().copied().map(u64::from));
     println!("Shards {shard_indices} return to their rows in {}.", path.display());
-    let get_shard = |index: &u32| parameters.get_shard_rows(*index).map(|row| rows[row as usize]).collect();
-    Ok(indices.iter().map(get_shard).collect())
+    Ok(shards)
 }

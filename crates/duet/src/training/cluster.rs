@@ -1,5 +1,6 @@
 //! Executes a training plan through the private protocol, on a local cluster with one SDK phone for each user.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use duet_client::{Connection, ConnectionOptions, ErrorCode, MemoryStorage, Phone
 use duet_local::{LocalCluster, LocalOptions, TemporaryDirectory};
 use duet_model::{Rating, Row};
 use duet_protocol::{Parameters, Party, Request, Round, Secret, SigningKey, Version};
-use duet_server::Admin;
+use duet_server::{Admin, InitialModel};
 use duet_training::{Backend, InjectedUpdate, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
@@ -55,14 +56,20 @@ impl ClusterBackend {
             ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
         };
         parameters.set_default_sections();
-        parameters.initial_model_hash =
-            plan.initial_rows.as_ref().map(|rows| Admin::compute_model_hash(&parameters, rows)).transpose()?;
+        let hash_rows = |rows| {
+            let rows: &[Row] = rows;
+            InitialModel::new(&parameters, move |indices| {
+                Ok(rows[indices.start as usize..indices.end as usize].to_vec())
+            })
+        };
+        let initial_model = plan.initial_rows.as_deref().map(hash_rows).transpose()?;
+        parameters.initial_model_hash = initial_model.as_ref().map(InitialModel::compute_hash);
         let directory = TemporaryDirectory::create()?;
         let options = LocalOptions::new(std::env::current_exe()?, directory.path(), parameters);
         let cluster = LocalCluster::create(LocalOptions { round_deadline: ROUND_DEADLINE, ..options })?;
         cluster.start_all()?;
-        if let Some(rows) = &plan.initial_rows {
-            import_rows(&cluster, rows).await?;
+        if let Some(model) = &initial_model {
+            import_rows(&cluster, model).await?;
         }
         cluster.wait_until_started().await?;
         println!("Started a leader and a helper, {} processes in all.", cluster.list_nodes().len());
@@ -186,12 +193,15 @@ impl Backend for ClusterBackend {
     }
 }
 
-/// Gives `rows` to both operators of a cluster that is starting.
-async fn import_rows(cluster: &LocalCluster, rows: &[Row]) -> Result<()> {
+/// Gives `model` to both operators of a cluster that is starting.
+async fn import_rows(
+    cluster: &LocalCluster,
+    model: &InitialModel<impl Fn(Range<u32>) -> Result<Vec<Row>> + Sync>,
+) -> Result<()> {
     let deadline = Instant::now() + RetryPolicy::default().timeout;
     for party in [Party::Leader, Party::Helper] {
         // The import is refused until the operator has a primary and enough workers.
-        while let Err(error) = cluster.get_admin(party)?.import_model(rows).await {
+        while let Err(error) = cluster.get_admin(party)?.import_model(model).await {
             cluster.check_nodes()?;
             ensure!(Instant::now() < deadline, "cannot import the initial rows: {error:#}");
             sleep(RETRY_DELAY).await;

@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
-use duet_protocol::{MutableParameters, Parameters, Version};
-use duet_server::{Admin, RetainedModel};
-use duet_training::model_file::{EmbeddingFile, export_embeddings, import_embeddings, read_rows};
+use duet_protocol::{Parameters, Version};
+use duet_server::{Admin, InitialModel, RetainedModel};
+use duet_training::model_file::{Importer, export_chunks, export_embeddings, read_rows};
+use futures::TryStreamExt;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 
 use crate::operator::ConfigArgument;
 use crate::runtime;
@@ -66,20 +69,15 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
         Action::Restore(arguments) => runtime::block_on(restore::run(&config, arguments)),
         Action::List => list_models(&config),
         Action::Export { file, model_version, rows, unit } => {
-            let (settings, deployment_id, rows) = match rows {
+            let row_count = match rows {
                 Some(path) => {
                     let rows = read_rows(&path)?;
-                    (read_row_settings(&path, unit)?, None, rows)
+                    export_embeddings(&file, &read_row_settings(&path, unit)?, None, &rows)?;
+                    rows.len()
                 }
-                None => {
-                    let deployment = config.open()?.load_deployment()?;
-                    let (changed_parameters, rows) = runtime::block_on(download_rows(&config, model_version))?;
-                    let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
-                    (settings, Some(deployment.get_id().to_string()), rows)
-                }
+                None => runtime::block_on(export_version(&config, model_version, file.clone()))?,
             };
-            export_embeddings(&file, &settings, deployment_id.as_deref(), &rows)?;
-            println!("Wrote {} embeddings to {}.", rows.len(), file.display());
+            println!("Wrote {row_count} embeddings to {}.", file.display());
             Ok(())
         }
     }
@@ -109,8 +107,9 @@ fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
 fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
     let operator = config.open()?;
     let parameters @ Parameters { learning, seed, catalog_rows, .. } = &operator.get_config().parameters;
-    let rows = import_embeddings(path, learning, *seed, *catalog_rows)?;
-    let hash = Admin::compute_model_hash(parameters, &rows)?;
+    let importer = Importer::open(path, learning, *seed, *catalog_rows)?;
+    let model = InitialModel::new(parameters, |indices| importer.compute_rows(indices))?;
+    let hash = model.compute_hash();
     let Some(expected_hash) = parameters.initial_model_hash else {
         let deployment_path = operator.get_deployment_path();
         ensure!(
@@ -122,7 +121,7 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
         println!(
             "# Add this to [parameters] at both operators before `duet join`. Start the nodes, then import again."
         );
-        let row_count = EmbeddingFile::read(path, *catalog_rows)?.get_row_count();
+        let row_count = importer.get_row_count();
         if row_count < *catalog_rows as usize && parameters.options.assigned_rows.is_none() {
             let comment = "leaves the other rows for `duet catalog add`";
             match config.has_table_header("parameters.options")? {
@@ -138,8 +137,8 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
         "{} gives the model hash {hash}, but initial_model_hash={expected_hash}",
         path.display()
     );
-    runtime::block_on(async { config.open_admin()?.import_model(&rows).await })?;
-    println!("Imported {} rows. Version 0 is published once both operators have them.", rows.len());
+    runtime::block_on(async { config.open_admin()?.import_model(&model).await })?;
+    println!("Imported {catalog_rows} rows. Version 0 is published once both operators have them.");
     Ok(())
 }
 
@@ -166,12 +165,27 @@ async fn list_retained_models(admin: &Admin) -> Result<Vec<RetainedModel>> {
     admin.list_retained_models().await
 }
 
-/// Returns the changed parameters of a version, whose rule decodes it, and its rows.
-async fn download_rows(config: &ConfigArgument, version: Option<u64>) -> Result<(Option<MutableParameters>, Vec<Row>)> {
-    let admin = config.open_admin()?;
-    let version = choose_version(&admin, version).await?;
-    let rows = admin.download_corrected_model(version).await?;
-    Ok((admin.get_model_record(version).await?.changes.parameters, rows))
+/// Writes each shard of a version while the next ones are downloaded, and returns the number of rows.
+async fn export_version(config: &ConfigArgument, version: Option<u64>, path: PathBuf) -> Result<usize> {
+    let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
+    let reader = admin.open_model(choose_version(&admin, version).await?).await?.undo_marked_changes();
+    let settings = deployment.get_parameters().apply_changes(reader.get_record().changes.parameters).learning;
+    let row_count = reader.get_geometry().row_count as usize;
+    // The writer removes its partial file if this future ends before the last shard.
+    let (sender, mut receiver) = mpsc::channel::<Vec<Row>>(1);
+    let writer = spawn_blocking(move || {
+        let shards = std::iter::from_fn(|| receiver.blocking_recv().map(Ok));
+        export_chunks(&path, &settings, Some(&deployment.get_id().to_string()), row_count, shards)
+    });
+    let download = async move {
+        let mut shards = reader.stream_shards();
+        while let Some(rows) = shards.try_next().await?
+            && sender.send(rows).await.is_ok()
+        {}
+        anyhow::Ok(())
+    };
+    let (download_result, write_result) = tokio::join!(download, writer);
+    download_result.and(write_result?).map(|()| row_count)
 }
 
 /// Returns `version`, or else the latest version, even if that one is incomplete.

@@ -1,0 +1,96 @@
+//! Writes decoded rows to an embedding file, a few at a time.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use duet_model::{COUNT_LANE, DIMENSION, LANE_COUNT, Row, Settings};
+use npyz::WriterBuilder;
+use rayon::prelude::*;
+use safetensors::tensor::{Dtype, Metadata, TensorInfo};
+
+use super::{BIASES, CHUNK_ROW_COUNT, DEPLOYMENT_ID, EMBEDDINGS, RATER_COUNTS, ROWS, decode_sums, is_safetensors};
+
+/// The name, the type and the columns of each tensor of a safetensors file, in their order. A NumPy file has the first.
+const TENSORS: [(&str, Dtype, Option<usize>); 4] = [
+    (EMBEDDINGS, Dtype::F32, Some(DIMENSION)),
+    (BIASES, Dtype::F32, None),
+    (RATER_COUNTS, Dtype::I32, None),
+    (ROWS, Dtype::I32, Some(LANE_COUNT)),
+];
+const VALUE_BYTES: usize = size_of::<f32>();
+
+/// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases`, `rater_counts`
+/// and the exact `rows`, and its metadata names their `deployment_id`.
+pub fn export_embeddings(path: &Path, settings: &Settings, deployment_id: Option<&str>, rows: &[Row]) -> Result<()> {
+    export_chunks(path, settings, deployment_id, rows.len(), rows.chunks(CHUNK_ROW_COUNT).map(Ok))
+}
+
+/// Like [`export_embeddings`], for `row_count` rows that arrive in `chunks`. An error leaves an earlier file as it was.
+pub fn export_chunks(
+    path: &Path,
+    settings: &Settings,
+    deployment_id: Option<&str>,
+    row_count: usize,
+    chunks: impl Iterator<Item = Result<impl AsRef<[Row]>>>,
+) -> Result<()> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let is_safetensors = is_safetensors(path).with_context(describe_failure)?;
+    let write = |file: &mut File| {
+        let (header, tensor_count) = match is_safetensors {
+            true => (encode_safetensors_header(row_count, deployment_id)?, TENSORS.len()),
+            false => (encode_npy_header(row_count)?, 1),
+        };
+        file.write_all(&header)?;
+        let mut first_row = 0;
+        for chunk in chunks {
+            let chunk = chunk?;
+            let rows = chunk.as_ref();
+            let (embeddings, biases): (Vec<[f32; DIMENSION]>, Vec<_>) = (rows.par_iter())
+                .map(|row| decode_sums(settings, row))
+                .map(|[embedding @ .., bias]| (embedding, bias))
+                .unzip();
+            let rater_counts = Vec::from_iter(rows.iter().map(|row| row[COUNT_LANE]));
+            let contents: [&[u8]; 4] = [
+                bytemuck::cast_slice(&embeddings),
+                bytemuck::cast_slice(&biases),
+                bytemuck::cast_slice(&rater_counts),
+                bytemuck::cast_slice(rows),
+            ];
+            let mut tensor_offset = header.len();
+            for (bytes, (_, _, width)) in contents.into_iter().zip(TENSORS).take(tensor_count) {
+                let row_bytes = width.unwrap_or(1) * VALUE_BYTES;
+                file.write_all_at(bytes, (tensor_offset + first_row * row_bytes) as u64)?;
+                tensor_offset += row_count * row_bytes;
+            }
+            first_row += rows.len();
+        }
+        ensure!(first_row == row_count, "the model has {first_row} rows, expected {row_count}");
+        Ok(())
+    };
+    duet_io::replace_public_file(path, |file| write(file).map_err(io::Error::other)).with_context(describe_failure)
+}
+
+fn encode_safetensors_header(row_count: usize, deployment_id: Option<&str>) -> Result<Vec<u8>> {
+    let mut end = 0;
+    let tensors = TENSORS.map(|(name, dtype, width)| {
+        let start = end;
+        end += row_count * width.unwrap_or(1) * VALUE_BYTES;
+        let shape = [row_count].into_iter().chain(width).collect();
+        (name.to_owned(), TensorInfo { dtype, shape, data_offsets: (start, end) })
+    });
+    let metadata = deployment_id.map(|id| [(DEPLOYMENT_ID.into(), id.into())].into());
+    let mut json = serde_json::to_vec(&Metadata::new(metadata, tensors.into())?)?;
+    json.resize(json.len().next_multiple_of(size_of::<u64>()), b' ');
+    Ok([&(json.len() as u64).to_le_bytes()[..], &json].concat())
+}
+
+fn encode_npy_header(row_count: usize) -> Result<Vec<u8>> {
+    let mut header = Vec::new();
+    let options = npyz::WriteOptions::<f32>::new().default_dtype().shape(&[row_count as u64, DIMENSION as u64]);
+    // The writer puts out the header at once. Its values would be written one by one.
+    drop(options.writer(&mut header).begin_nd()?);
+    Ok(header)
+}

@@ -1,0 +1,369 @@
+//! Converts between model rows and floating-point embeddings in safetensors or NumPy files.
+
+mod export;
+mod tensor;
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use duet_model::{
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT,
+    RankedTrack, Row, Rule, SATURATION, Seed, Settings, Track, dot, generate_initial_rows,
+};
+use npyz::{NpyFile, WriterBuilder};
+use rayon::prelude::*;
+use safetensors::tensor::Dtype;
+
+pub use self::export::{export_chunks, export_embeddings};
+use self::tensor::Tensor;
+
+const EMBEDDINGS: &str = "embeddings";
+const BIASES: &str = "biases";
+const RATER_COUNTS: &str = "rater_counts";
+const ROWS: &str = "rows";
+const DEPLOYMENT_ID: &str = "deployment_id";
+const _: () = assert!(cfg!(target_endian = "little"), "safetensors data is cast to native numbers");
+/// The rows of a file that are converted at once.
+const CHUNK_ROW_COUNT: usize = 1 << 14;
+/// The mean of the rater counts that are estimated for a file without any.
+const MEAN_RATER_COUNT: f64 = 200.0;
+
+/// Reads rows from a NumPy file of `<i4` with shape rows x 68.
+pub fn read_rows(path: &Path) -> Result<Vec<Row>> {
+    let read = || -> Result<_> {
+        let file = NpyFile::new(BufReader::new(File::open(path)?))?;
+        let shape = file.shape();
+        ensure!(
+            matches!(shape, [_, width] if *width == LANE_COUNT as u64),
+            "the shape is {shape:?}, but a model has {LANE_COUNT} columns"
+        );
+        Ok(read_npy_values::<i32>(file)?.as_chunks().0.to_vec())
+    };
+    read().with_context(|| format!("cannot read model rows from {}", path.display()))
+}
+
+/// Writes rows as a NumPy file of `<i4` with shape rows x 68.
+pub fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
+    let write = |file: &mut File| {
+        let mut file = BufWriter::new(file);
+        let options = npyz::WriteOptions::new().default_dtype().shape(&[rows.len() as u64, LANE_COUNT as u64]);
+        let mut writer = options.writer(&mut file).begin_nd()?;
+        writer.extend(rows.as_flattened().iter().copied())?;
+        writer.finish()?;
+        file.flush()
+    };
+    duet_io::replace_public_file(path, write).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns all rows of [`Importer`], for a catalog of `catalog_rows`.
+pub fn import_embeddings(path: &Path, settings: &Settings, seed: u64, catalog_rows: u32) -> Result<Vec<Row>> {
+    Importer::open(path, settings, seed, catalog_rows)?.compute_rows(0..catalog_rows)
+}
+
+/// Converts an embedding file to rows. Components beyond the matrix's columns, and the rows beyond the file's, take the
+/// initial values of a seed.
+pub struct Importer<'a> {
+    path: &'a Path,
+    file: EmbeddingFile,
+    settings: &'a Settings,
+    seed: u64,
+}
+
+impl<'a> Importer<'a> {
+    /// Opens a file with at most `catalog_rows` rows.
+    pub fn open(path: &'a Path, settings: &'a Settings, seed: u64, catalog_rows: u32) -> Result<Self> {
+        let mut file = EmbeddingFile::read(path, catalog_rows)?;
+        if settings.rule == Rule::Ranking && file.rater_counts.is_none() {
+            file.mean_square = Some(file.compute_mean_square().with_context(|| describe_failure(path))?);
+        }
+        Ok(Self { path, file, settings, seed })
+    }
+
+    /// Returns the number of tracks in the file.
+    pub fn get_row_count(&self) -> usize {
+        self.file.get_row_count()
+    }
+
+    /// Returns the rows at `indices`.
+    pub fn compute_rows(&self, indices: Range<u32>) -> Result<Vec<Row>> {
+        let (settings, mut rows) = (self.settings, vec![[0; LANE_COUNT]; indices.len()]);
+        generate_initial_rows(settings, self.seed, indices.start, &mut rows);
+        self.file
+            .write_rows_at(settings, None, indices.start, &mut rows)
+            .with_context(|| describe_failure(self.path))?;
+        if settings.rule != Rule::AppSupplied && settings.noise.is_none() {
+            for row in &mut rows {
+                // A count that noise has made negative decodes as 0. Without noise it would hide the row's next raters.
+                row[COUNT_LANE] = row[COUNT_LANE].max(0);
+            }
+        }
+        Ok(rows)
+    }
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot import {}", path.display())
+}
+
+fn sum_squares(embedding: &[f32]) -> f64 {
+    embedding.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
+}
+
+/// An open `.npy` file with one matrix, or a `.safetensors` file with one matrix or with `embeddings` and optional
+/// `biases`, `rater_counts` and `rows`. Its shapes are validated at once, and its values when they are read.
+pub struct EmbeddingFile {
+    embeddings: Tensor,
+    biases: Option<Tensor>,
+    rater_counts: Option<Tensor>,
+    /// The rows from which the other tensors were exported.
+    rows: Option<Tensor>,
+    /// The deployment that exported the file.
+    deployment_id: Option<String>,
+    /// If it is set, rater counts are in proportion to the embeddings' squared norms, which factorization makes grow with
+    /// popularity. Under the ranking rule, a count is both a track's popularity and the weight that keeps noise from erasing
+    /// its direction.
+    mean_square: Option<f64>,
+}
+
+/// The values of some consecutive rows of an [`EmbeddingFile`].
+struct Chunk {
+    first_row: usize,
+    width: usize,
+    embeddings: Vec<f32>,
+    biases: Option<Vec<f32>>,
+    rater_counts: Option<Vec<f32>>,
+    rows: Option<Vec<i32>>,
+}
+
+impl EmbeddingFile {
+    /// Opens a file with at most `catalog_rows` rows.
+    pub fn read(path: &Path, catalog_rows: u32) -> Result<Self> {
+        let read = || -> Result<_> {
+            let file = if is_safetensors(path)? { open_safetensors(path)? } else { Self::new(Tensor::open_npy(path)?) };
+            let [row_count @ (1..), 1..=DIMENSION] = file.embeddings.shape[..] else {
+                bail!(
+                    "the shape is {:?}, but must be one row for each track and 1 to {DIMENSION} columns",
+                    file.embeddings.shape
+                );
+            };
+            for (name, tensor) in [(BIASES, &file.biases), (RATER_COUNTS, &file.rater_counts)] {
+                let length = tensor.as_ref().map_or(row_count, |tensor| tensor.shape.iter().product());
+                ensure!(length == row_count, "{name} has {length} values, but {row_count} were expected");
+            }
+            ensure!(
+                file.rows.as_ref().is_none_or(|rows| rows.shape[0] == row_count),
+                "the tensor {ROWS:?} does not have the {row_count} rows of {EMBEDDINGS:?}; remove it"
+            );
+            ensure!(
+                row_count <= catalog_rows as usize,
+                "the file has {row_count} rows, but catalog_rows={catalog_rows}"
+            );
+            Ok(file)
+        };
+        read().with_context(|| describe_failure(path))
+    }
+
+    /// Returns the number of tracks in the file.
+    pub fn get_row_count(&self) -> usize {
+        self.embeddings.shape[0]
+    }
+
+    /// Returns whether the file has every field of a [`Track`].
+    pub fn is_complete(&self) -> bool {
+        self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()
+    }
+
+    /// Encodes the file's tracks into the first of `rows`, or fails if a lane cannot hold a value. A track keeps the fields
+    /// that the file lacks. `deployment_id` names the deployment that gets the rows.
+    pub fn write_rows(&self, settings: &Settings, deployment_id: Option<&str>, rows: &mut [Row]) -> Result<()> {
+        self.write_rows_at(settings, deployment_id, 0, rows)
+    }
+
+    /// Like [`Self::write_rows`], for the tracks from `first_row` on.
+    pub fn write_rows_at(
+        &self,
+        settings: &Settings,
+        deployment_id: Option<&str>,
+        first_row: u32,
+        rows: &mut [Row],
+    ) -> Result<()> {
+        let is_own_export = deployment_id.is_some() && deployment_id == self.deployment_id.as_deref();
+        // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
+        let clears_activity = settings.rule == Rule::BuiltIn && self.rows.is_some() && !is_own_export;
+        let write_chunk = |(chunk_index, rows): (usize, &mut [Row])| {
+            let start = first_row as usize + chunk_index * CHUNK_ROW_COUNT;
+            let chunk = self.read_chunk(start..start + rows.len())?;
+            for (index, row) in rows.iter_mut().enumerate() {
+                chunk.write_row(settings, index, row)?;
+                row[ACTIVITY_LANE] = if clears_activity { 0 } else { row[ACTIVITY_LANE] };
+            }
+            anyhow::Ok(())
+        };
+        let row_count = self.get_row_count().saturating_sub(first_row as usize).min(rows.len());
+        let chunks = rows[..row_count].par_chunks_mut(CHUNK_ROW_COUNT).enumerate();
+        chunks.find_map_first(|chunk| write_chunk(chunk).err()).map_or(Ok(()), Err)
+    }
+
+    /// Returns the seed of each track, or `None` if its embedding is zero. Without `rater_counts` it has `default_prior`.
+    pub fn list_seeds(&self, rule: Rule, default_prior: u32) -> Result<Vec<Option<Seed>>> {
+        let chunk = self.read_chunk(0..self.get_row_count())?;
+        let create_seed = |(index, values): (usize, &[f32])| {
+            let embedding = std::array::from_fn(|lane| values.get(lane).copied().unwrap_or_default());
+            let get_value = |values: &Option<Vec<f32>>| values.as_ref().map(|values| values[index]);
+            let (norm, bias) = (dot(&embedding, &embedding).sqrt(), get_value(&chunk.biases).unwrap_or_default());
+            ensure!(
+                rule == Rule::Ranking || norm <= MAX_COMPONENT,
+                "row {index} has the norm {norm}, expected at most {MAX_COMPONENT}; scale the values first"
+            );
+            ensure!(
+                bias.abs() <= MAX_COMPONENT,
+                "{BIASES} has the value {bias} in row {index}, expected standard deviations of a rating, from \
+                 -{MAX_COMPONENT} to {MAX_COMPONENT}"
+            );
+            let count = get_value(&chunk.rater_counts).unwrap_or(default_prior as f32);
+            ensure!(count >= 0.0, "{RATER_COUNTS} has the negative value {count} in row {index}");
+            Ok(values.iter().any(|&value| value != 0.0).then_some(Seed { embedding, bias, prior: count as u32 }))
+        };
+        chunk.embeddings.chunks(chunk.width).enumerate().map(create_seed).collect()
+    }
+
+    fn new(embeddings: Tensor) -> Self {
+        Self { embeddings, biases: None, rater_counts: None, rows: None, deployment_id: None, mean_square: None }
+    }
+
+    /// The sum is sequential, so that both operators round it alike.
+    fn compute_mean_square(&self) -> Result<f64> {
+        let (row_count, width, mut sum) = (self.get_row_count(), self.embeddings.shape[1], 0.0);
+        for start in (0..row_count).step_by(CHUNK_ROW_COUNT) {
+            let values =
+                self.embeddings.read_floats(EMBEDDINGS, start..row_count.min(start + CHUNK_ROW_COUNT), width)?;
+            sum = values.chunks(width).fold(sum, |sum, embedding| sum + sum_squares(embedding));
+        }
+        Ok((sum / row_count as f64).max(f64::MIN_POSITIVE))
+    }
+
+    fn read_chunk(&self, rows: Range<usize>) -> Result<Chunk> {
+        let width = self.embeddings.shape[1];
+        let embeddings = self.embeddings.read_floats(EMBEDDINGS, rows.clone(), width)?;
+        let read_column =
+            |name, tensor: &Option<Tensor>| tensor.as_ref().map(|tensor| tensor.read_floats(name, rows.clone(), 1));
+        let estimate_counts = |mean: f64| {
+            let estimate = |embedding| (MEAN_RATER_COUNT * sum_squares(embedding) / mean).round() as f32;
+            embeddings.chunks(width).map(estimate).collect()
+        };
+        let biases = read_column(BIASES, &self.biases).transpose()?;
+        let rater_counts =
+            read_column(RATER_COUNTS, &self.rater_counts).transpose()?.or(self.mean_square.map(estimate_counts));
+        let lanes = self.rows.as_ref().map(|tensor| tensor.read_values(&rows, LANE_COUNT, i32::from_le_bytes));
+        Ok(Chunk { first_row: rows.start, width, embeddings, biases, rater_counts, rows: lanes.transpose()? })
+    }
+}
+
+impl Chunk {
+    /// A float has fewer bits than a lane, so a lane that already decodes to the file's value is kept.
+    fn write_row(&self, settings: &Settings, offset: usize, row: &mut Row) -> Result<()> {
+        let (index, width) = (self.first_row + offset, self.width);
+        let mut values = decode_sums(settings, row);
+        if settings.rule == Rule::Ranking {
+            // The file's scale is arbitrary, so no earlier component fits beside it.
+            values[..DIMENSION].fill(0.0);
+        }
+        values[..width].copy_from_slice(&self.embeddings[offset * width..][..width]);
+        values[BIAS_LANE] = self.biases.as_ref().map_or(values[BIAS_LANE], |biases| biases[offset]);
+        let count = self.rater_counts.as_ref().map_or(row[COUNT_LANE] as f32, |counts| counts[offset]);
+
+        *row = self.rows.as_ref().map_or(*row, |lanes| lanes.as_chunks().0[offset]);
+        if count != row[COUNT_LANE] as f32 {
+            ensure!(
+                count >= 0.0 && count.fract() == 0.0,
+                "{RATER_COUNTS} has the value {count} in row {index}, which is not a non-negative integer"
+            );
+            row[COUNT_LANE] = (count as u32).min(MAX_RATER_COUNT) as i32;
+        }
+        let [embedding @ .., _] = values;
+        if settings.rule == Rule::Ranking && embedding != decode_sums(settings, row)[..DIMENSION] {
+            let sums = RankedTrack::encode_direction(settings, &embedding, row[COUNT_LANE].max(0).cast_unsigned());
+            row[..DIMENSION].copy_from_slice(&sums);
+            // This lane measures the noise in the sums, and an imported direction has none.
+            row[ACTIVITY_LANE] = 0;
+        }
+        for (lane, divisor) in list_divisors(settings, row) {
+            let value = values[lane];
+            if value != row[lane] as f32 / divisor {
+                let name = if lane == BIAS_LANE { BIASES } else { EMBEDDINGS };
+                // A value that the row already has need only fit its lane.
+                let is_from_file = lane < width || lane == BIAS_LANE && self.biases.is_some();
+                let limit = (SATURATION as f32 / divisor).min(if is_from_file { MAX_COMPONENT } else { f32::MAX });
+                ensure!(
+                    value.abs() <= limit,
+                    "{name} has the value {value} in row {index}, outside the range -{limit} to {limit} that this \
+                     deployment can encode; scale the values first"
+                );
+                row[lane] = (value * divisor).round() as i32;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns each lane that decodes by a division, with its divisor. Under the ranking rule that is only the bias sum.
+fn list_divisors(settings: &Settings, row: &Row) -> impl Iterator<Item = (usize, f32)> + use<> {
+    let (embedding_weight, bias_weight) = Track::compute_weights(settings, row[COUNT_LANE].max(0) as u32);
+    let unit = settings.get_effective_unit() as f32;
+    let (embedding_lanes, bias_divisor) = match settings.rule {
+        Rule::Ranking => (0..0, RankedTrack::compute_bias_divisor(settings, row[COUNT_LANE])),
+        Rule::BuiltIn | Rule::AppSupplied => (0..DIMENSION, unit * bias_weight),
+    };
+    embedding_lanes.map(move |lane| (lane, unit * embedding_weight)).chain([(BIAS_LANE, bias_divisor)])
+}
+
+/// Returns the embedding and then the bias. Unlike a phone, it clamps nothing.
+fn decode_sums(settings: &Settings, row: &Row) -> [f32; BIAS_LANE + 1] {
+    let mut values = [0.0; BIAS_LANE + 1];
+    if settings.rule == Rule::Ranking {
+        let unmarked_row = std::array::from_fn(|lane| if lane == MARK_LANE { 0 } else { row[lane] });
+        values[..DIMENSION].copy_from_slice(&RankedTrack::decode(settings, &unmarked_row).embedding);
+    }
+    list_divisors(settings, row).for_each(|(lane, divisor)| values[lane] = row[lane] as f32 / divisor);
+    values
+}
+
+fn is_safetensors(path: &Path) -> Result<bool> {
+    match path.extension().and_then(|extension| extension.to_str()) {
+        Some("safetensors") => Ok(true),
+        Some("npy") => Ok(false),
+        _ => bail!("the file name must end in .safetensors or .npy"),
+    }
+}
+
+fn open_safetensors(path: &Path) -> Result<EmbeddingFile> {
+    let (mut tensors, header) = Tensor::open_safetensors(path)?;
+    let names = Vec::from_iter(tensors.keys().cloned());
+    let embeddings_name = match &names[..] {
+        [only] if only != BIASES && only != RATER_COUNTS => only,
+        _ => EMBEDDINGS,
+    };
+    let embeddings = (tensors.remove(embeddings_name))
+        .with_context(|| format!("no tensor is named {EMBEDDINGS:?}; the file has {names:?}"))?;
+    let [biases, rater_counts, rows] = [BIASES, RATER_COUNTS, ROWS].map(|name| tensors.remove(name));
+    if let Some(name) = tensors.keys().next() {
+        bail!("the tensor {name:?} is unknown; name it {BIASES:?} or {RATER_COUNTS:?}, or remove it");
+    }
+    ensure!(
+        rows.as_ref().is_none_or(|rows| rows.dtype == Dtype::I32 && matches!(rows.shape[..], [_, LANE_COUNT])),
+        "the tensor {ROWS:?} must be int32 with {LANE_COUNT} columns, as an export writes it; remove it"
+    );
+    let deployment_id = header.metadata().as_ref().and_then(|metadata| metadata.get(DEPLOYMENT_ID).cloned());
+    Ok(EmbeddingFile { biases, rater_counts, rows, deployment_id, ..EmbeddingFile::new(embeddings) })
+}
+
+/// Returns the values in row-major order.
+fn read_npy_values<T: npyz::Deserialize + Copy>(file: NpyFile<BufReader<File>>) -> Result<Vec<T>> {
+    let (order, shape) = (file.order(), file.shape().to_vec());
+    let values: Vec<T> = file.into_vec()?;
+    let (npyz::Order::Fortran, &[row_count, width]) = (order, &shape[..]) else { return Ok(values) };
+    Ok((0..row_count * width).map(|index| values[(index % width * row_count + index / width) as usize]).collect())
+}
