@@ -22,11 +22,25 @@ const _: () = assert!(LANE_COUNT + COMPONENT_COUNT - 1 <= BIT_COUNT);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fingerprint([i32; COMPONENT_COUNT]);
 
+impl std::ops::Add for Fingerprint {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index])))
+    }
+}
+
+impl std::ops::Sub for Fingerprint {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index].wrapping_sub(other.0[index])))
+    }
+}
+
 impl std::iter::Sum for Fingerprint {
     fn sum<I: Iterator<Item = Self>>(terms: I) -> Self {
-        terms.fold(Self::default(), |sum, term| {
-            Self(std::array::from_fn(|index| sum.0[index].wrapping_add(term.0[index])))
-        })
+        terms.fold(Self::default(), std::ops::Add::add)
     }
 }
 
@@ -42,12 +56,9 @@ impl FingerprintKey {
         rows.iter().map(|(index, lanes)| self.hash_row(*index, lanes)).sum()
     }
 
-    /// Returns the fingerprint of `next` minus `previous`.
-    pub fn hash_difference(&self, previous: &[Row], next: &[Row]) -> Fingerprint {
-        let hash = |(index, (previous, next)): (usize, (&Row, &Row))| {
-            self.hash_row(index as u32, &std::array::from_fn(|lane| next[lane].wrapping_sub(previous[lane])))
-        };
-        previous.par_iter().zip(next).enumerate().filter(|(_, (previous, next))| previous != next).map(hash).sum()
+    /// Returns the fingerprint of consecutive `rows` from `first_index` on.
+    pub fn hash_rows(&self, first_index: u32, rows: &[Row]) -> Fingerprint {
+        rows.par_iter().enumerate().map(|(offset, row)| self.hash_row(first_index + offset as u32, row)).sum()
     }
 
     fn hash_row(&self, index: u32, lanes: &Row) -> Fingerprint {
@@ -77,7 +88,9 @@ mod tests {
             key.hash_update(&[(index, lanes)])
         };
         let expected: Fingerprint = [0, 3, 3, 1].into_iter().map(&mut apply_update).sum();
-        assert_eq!(key.hash_difference(&previous, &next), expected);
+        let hash_difference =
+            |next: &[Row]| key.hash_rows(0, &next[..1]) + key.hash_rows(1, &next[1..]) - key.hash_rows(0, &previous);
+        assert_eq!(hash_difference(&next), expected);
         let lane_count = next.len() * LANE_COUNT;
         let single_bits = (0..lane_count * 32).map(|bit| vec![bit]);
         // Two top bits cancel in every form whose two coefficients are equal.
@@ -85,9 +98,9 @@ mod tests {
         for bits in single_bits.chain(top_bit_pairs) {
             let mut wrong = next.clone();
             bits.iter().for_each(|bit| wrong.as_flattened_mut()[bit / 32] ^= 1 << (bit % 32));
-            assert_ne!(key.hash_difference(&previous, &wrong), expected, "bits {bits:?}");
+            assert_ne!(hash_difference(&wrong), expected, "bits {bits:?}");
         }
         next.swap(0, 1);
-        assert_ne!(key.hash_difference(&previous, &next), expected);
+        assert_ne!(hash_difference(&next), expected);
     }
 }

@@ -24,18 +24,15 @@ impl OperatorNoise {
         Ok(Some(Self { settings, secrets: [load_secrets(leader)?, load_secrets(helper)?] }))
     }
 
-    /// Returns what the round of `context` adds to each row beyond its uploads: the leader's noise minus the helper's.
-    pub fn sample_rows(&self, deployment: &Deployment, context: NoiseContext) -> Vec<Row> {
-        let parameters = deployment.get_parameters();
-        let sample_shard = |shard_index| {
-            let [leader, helper] = self.secrets.each_ref().map(|secrets| {
-                NoiseSampler::new(&self.settings, secrets.derive_noise_seed(deployment, context, shard_index).0)
-            });
-            parameters.get_shard_rows(shard_index).map(move |row| {
-                let (leader_lanes, helper_lanes) = (leader.sample_row(row), helper.sample_row(row));
-                std::array::from_fn(|lane| leader_lanes[lane].wrapping_sub(helper_lanes[lane]))
-            })
+    /// Returns what the round of `context` adds to each row of a shard beyond its uploads: the leader's noise minus the helper's.
+    pub fn sample_shard(&self, deployment: &Deployment, context: NoiseContext, shard_index: u32) -> Vec<Row> {
+        let [leader, helper] = self.secrets.each_ref().map(|secrets| {
+            NoiseSampler::new(&self.settings, secrets.derive_noise_seed(deployment, context, shard_index).0)
+        });
+        let sample_row = |row| {
+            let (leader_lanes, helper_lanes) = (leader.sample_row(row), helper.sample_row(row));
+            std::array::from_fn(|lane| leader_lanes[lane].wrapping_sub(helper_lanes[lane]))
         };
-        (0..parameters.get_shard_count()).into_par_iter().flat_map_iter(sample_shard).collect()
+        deployment.get_parameters().get_shard_rows(shard_index).into_par_iter().map(sample_row).collect()
     }
 }

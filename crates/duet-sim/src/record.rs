@@ -219,25 +219,40 @@ impl VersionWriter {
         fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Writes the exact rows, and for the leader also the rows as a phone decodes them.
-    pub fn write_model(&self, version: Version, rows: &[Row]) -> Result<()> {
-        self.write_rows(&format!("model-{version}.npy"), rows.iter().copied())?;
-        match self.party {
-            Party::Leader => self.write_rows(&format!("served-{version}.npy"), rows.iter().map(serve_row)),
-            Party::Helper => Ok(()),
-        }
+    /// Starts the files of a version: its exact rows, for the leader also the rows as a phone decodes them, and the noise
+    /// of `noise_round`.
+    pub fn create_model(&self, version: Version, noise_round: Option<Round>, row_count: u32) -> Result<ModelFiles> {
+        let create = |file_name: String| {
+            let options = npyz::WriteOptions::new().default_dtype().shape(&[row_count.into(), LANE_COUNT as u64]);
+            anyhow::Ok(options.writer(create_file(&self.directory.join(file_name))?).begin_nd()?)
+        };
+        Ok(ModelFiles {
+            exact: create(format!("model-{version}.npy"))?,
+            served: (self.party == Party::Leader).then(|| create(format!("served-{version}.npy"))).transpose()?,
+            noise: noise_round.map(|round| create(format!("noise-{round}.npy"))).transpose()?,
+        })
+    }
+}
+
+type RowWriter = npyz::NpyWriter<i32, BufWriter<File>>;
+
+/// The open files of one version.
+pub(crate) struct ModelFiles {
+    exact: RowWriter,
+    served: Option<RowWriter>,
+    noise: Option<RowWriter>,
+}
+
+impl ModelFiles {
+    /// Appends the next `rows`, and their noise if there is any.
+    pub fn write_rows(&mut self, rows: &[Row], noise_rows: &[Row]) -> Result<()> {
+        self.exact.extend(rows.iter().copied().flatten())?;
+        self.served.iter_mut().try_for_each(|writer| writer.extend(rows.iter().flat_map(serve_row)))?;
+        Ok(self.noise.iter_mut().try_for_each(|writer| writer.extend(noise_rows.iter().copied().flatten()))?)
     }
 
-    pub fn write_noise(&self, round: Round, rows: &[Row]) -> Result<()> {
-        self.write_rows(&format!("noise-{round}.npy"), rows.iter().copied())
-    }
-
-    fn write_rows(&self, file_name: &str, rows: impl ExactSizeIterator<Item = Row>) -> Result<()> {
-        let path = self.directory.join(file_name);
-        let options = npyz::WriteOptions::new().default_dtype().shape(&[rows.len() as u64, LANE_COUNT as u64]);
-        let mut writer = options.writer(create_file(&path)?).begin_nd()?;
-        let result = writer.extend(rows.flatten()).and_then(|()| writer.finish());
-        result.with_context(|| format!("cannot write {}", path.display()))
+    pub fn finish(self) -> Result<()> {
+        Ok([Some(self.exact), self.served, self.noise].into_iter().flatten().try_for_each(RowWriter::finish)?)
     }
 }
 

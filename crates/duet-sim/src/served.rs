@@ -26,16 +26,21 @@ pub(crate) struct RowChecksums {
 }
 
 impl RowChecksums {
-    pub fn new(rows: &[Row]) -> Self {
+    pub fn new() -> Self {
         let shift = |crc32| {
             let mut hasher = Hasher::new_with_initial(crc32);
             hasher.combine(&Hasher::new_with_initial_len(0, size_of::<Row>() as u64));
             hasher.finalize()
         };
         Self {
-            crc32s: rows.par_iter().map(|row| compute_crc32(&[serve_row(row)])).collect(),
+            crc32s: Vec::new(),
             shift_tables: std::array::from_fn(|index| std::array::from_fn(|byte| shift((byte as u32) << (8 * index)))),
         }
+    }
+
+    /// Appends the model's next `rows`.
+    pub fn add_rows(&mut self, rows: &[Row]) {
+        self.crc32s.par_extend(rows.par_iter().map(|row| compute_crc32(&[serve_row(row)])));
     }
 
     /// Returns the checksum of the rows at `indices`, in that order.
@@ -58,7 +63,8 @@ mod tests {
     fn combined_checksums_equal_the_checksum_of_the_selected_rows() {
         let mut rng = create_rng(1, Stream::Ratings, 0);
         let rows: Vec<Row> = (0..50).map(|_| std::array::from_fn(|_| rng.random())).collect();
-        let checksums = RowChecksums::new(&rows);
+        let mut checksums = RowChecksums::new();
+        rows.chunks(20).for_each(|rows| checksums.add_rows(rows));
         for count in 0..=300 {
             let indices: Vec<u32> = (0..count).map(|_| rng.random_range(0..50)).collect();
             let selected_rows: Vec<Row> = indices.iter().map(|&index| serve_row(&rows[index as usize])).collect();

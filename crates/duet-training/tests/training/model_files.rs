@@ -2,7 +2,7 @@ use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, NoiseSettings, Row, Rule, Settings, Track,
     generate_initial_rows,
 };
-use duet_training::model_file::{EmbeddingFile, export_embeddings, import_embeddings, read_rows, write_rows};
+use duet_training::model_file::{EmbeddingFile, Importer, export_embeddings, import_embeddings, read_rows, write_rows};
 use safetensors::tensor::{Dtype, SafeTensors, TensorView};
 
 fn create_rows(settings: &Settings) -> Vec<Row> {
@@ -198,4 +198,42 @@ fn files_with_16_bit_floats_import_like_float32() {
     let header = b"{'descr': '<f2', 'fortran_order': False, 'shape': (1, 1)}\n";
     std::fs::write(&path, [b"\x93NUMPY\x01\0", &[header.len() as u8, 0][..], header, &[0, 0x3e]].concat()).unwrap();
     assert_eq!(import(&path), expected);
+}
+
+#[test]
+fn any_rows_of_a_large_file_import_as_in_the_whole_and_in_any_numpy_layout() {
+    use npyz::{DType, Order, WriterBuilder};
+    const ROW_COUNT: usize = 40_000;
+    let (directory, settings) = (tempfile::tempdir().unwrap(), Settings { rule: Rule::Ranking, ..Settings::default() });
+    let get_value = |row: usize, column: usize| ((3 * row + column) as f32).sin() * (1 + row % 7) as f32;
+    let write_matrix = |name: &str, dtype: &str, order| {
+        let (path, dtype) = (directory.path().join(name), DType::new_scalar(dtype.parse().unwrap()));
+        let options = npyz::WriteOptions::new().dtype(dtype).order(order).shape(&[ROW_COUNT as u64, 3]);
+        let mut writer =
+            options.writer(std::io::BufWriter::new(std::fs::File::create(&path).unwrap())).begin_nd().unwrap();
+        let values = (0..3 * ROW_COUNT).map(|index| match order {
+            Order::C => get_value(index / 3, index % 3),
+            Order::Fortran => get_value(index % ROW_COUNT, index / ROW_COUNT),
+        });
+        writer.extend(values).unwrap();
+        writer.finish().unwrap();
+        path
+    };
+    let [path, other_path] = [write_matrix("c.npy", "<f4", Order::C), write_matrix("f.npy", ">f4", Order::Fortran)];
+    let rows = import_embeddings(&path, &settings, 5, 50_000).unwrap();
+    let importer = Importer::open(&other_path, &settings, 5, 50_000).unwrap();
+    for range in [0..50_000, 16_000..17_000, 39_999..40_001, 45_000..46_000] {
+        let expected = &rows[range.start as usize..range.end as usize];
+        assert!(importer.compute_rows(range.clone()).unwrap() == expected, "range={range:?}");
+    }
+
+    let export_path = directory.path().join("e.safetensors");
+    export_embeddings(&export_path, &settings, None, &rows).unwrap();
+    assert!(import_embeddings(&export_path, &settings, 0, 50_000).unwrap() == rows);
+    for path in [path, export_path] {
+        let bytes = std::fs::read(&path).unwrap();
+        std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+        let message = format!("{:#}", EmbeddingFile::read(&path, 50_000).err().unwrap());
+        assert!(message.ends_with(&format!("expected {}", bytes.len())), "{message}");
+    }
 }
