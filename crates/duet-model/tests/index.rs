@@ -98,6 +98,26 @@ fn an_index_has_the_same_bytes_on_every_platform() {
     assert_eq!(blake3::hash(&borsh::to_vec(&(public, pages)).unwrap()).to_hex()[..16], *"43bb4a7289a960c9");
 }
 
+#[test]
+fn an_index_is_the_same_from_parts_and_on_any_number_of_threads() {
+    let (settings, rows) = (create_settings(), generate_rows(5_000));
+    let gram = compute_gram(&rows);
+    let encode_index = |Index { public, pages }| borsh::to_vec(&(public, pages)).unwrap();
+    let expected = encode_index(Index::build(&settings, &gram, rows.iter().copied()));
+    for (part_rows, thread_count) in [(1024, 3), (4999, 8)] {
+        let mut entries = Index::allocate_entries(rows.len() as u32);
+        for ((entries, rows), first_row) in
+            entries.chunks_mut(part_rows).zip(rows.chunks(part_rows)).zip((0..).step_by(part_rows))
+        {
+            entries.copy_from_slice(&Index::encode_rows(&settings, &gram, (first_row..).zip(rows.iter().copied())));
+        }
+        assert!(
+            encode_index(Index::from_entries(&gram, entries, thread_count)) == expected,
+            "thread_count={thread_count}"
+        );
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 32, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use duet_config::PARTIES;
+use duet_control::memory::{MIB, MemoryRequirement, get_max_range_count};
 use duet_local::{LocalCluster, LocalOptions, NodeUsage, TemporaryDirectory};
 use duet_model::Rule;
 use duet_protocol::{Parameters, Round, Version};
@@ -67,7 +68,9 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
         directory.keep()?;
     }
 
-    let cluster = Arc::new(LocalCluster::create(build_cluster_options(scenario, options, directory.path()))?);
+    let cluster_options = build_cluster_options(scenario, options, directory.path());
+    check_worker_memory(&cluster_options)?;
+    let cluster = Arc::new(LocalCluster::create(cluster_options)?);
     let result = run_cluster(scenario, options, &cluster, directory.path()).await;
     cluster.stop_all()?;
     if !result.as_ref().is_ok_and(|report| report.violations.is_empty()) {
@@ -76,6 +79,21 @@ pub async fn simulate(scenario: &Scenario, options: &SimulationOptions) -> Resul
     let report = result.with_context(|| format!("scenario {} with seed {} failed", scenario.name, scenario.seed))?;
     report.save(output_directory)?;
     Ok(report)
+}
+
+/// Fails if the workers could not hold the catalog, because the cluster would wait for more.
+fn check_worker_memory(options: &LocalOptions) -> Result<()> {
+    let LocalOptions { parameters, workers_per_operator, worker_memory_bytes: Some(memory_bytes), .. } = options else {
+        return Ok(());
+    };
+    let range_count = get_max_range_count(parameters).min((*workers_per_operator).try_into().unwrap_or(u16::MAX));
+    let requirement = MemoryRequirement::new(parameters, parameters.learning.rule, range_count);
+    anyhow::ensure!(
+        requirement.byte_count <= *memory_bytes,
+        "with workers_per_operator={workers_per_operator} {requirement}, but worker_memory_bytes is {} MiB",
+        memory_bytes / MIB
+    );
+    Ok(())
 }
 
 fn build_cluster_options(scenario: &Scenario, options: &SimulationOptions, directory: &Path) -> LocalOptions {

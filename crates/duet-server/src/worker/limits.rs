@@ -75,7 +75,12 @@ fn compute_spare_bytes(resources: &Resources, parameters: &Parameters) -> Result
     }
     let range_count = find_min_range_count(parameters, rule, usable_bytes).unwrap_or(get_max_range_count(parameters));
     let requirement = MemoryRequirement::new(parameters, rule, range_count);
-    usable_bytes.checked_sub(requirement.byte_count).ok_or_else(|| create_memory_error(resources, requirement))
+    // A growth may have divided the first geometry into sections, which only the primary knows.
+    let mut divided = parameters.clone();
+    divided.set_default_sections();
+    let spare_bytes = usable_bytes.checked_sub(requirement.byte_count);
+    let spare_bytes = spare_bytes.or(find_min_range_count(&divided, rule, usable_bytes).map(|_| 0));
+    spare_bytes.ok_or_else(|| create_memory_error(resources, requirement))
 }
 
 /// Returns the error that names `requirement` and the lower limit of `resources`.
@@ -128,6 +133,11 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_that_could_hold_a_section_of_a_grown_catalog_starts_with_the_lowest_limits() {
+        assert_eq!(derive_limits(1000 * MIB, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
+    }
+
+    #[test]
     fn wide_rows_raise_the_minimum() {
         let mut parameters = create_parameters();
         parameters.learning.rule = Rule::AppSupplied;
@@ -156,9 +166,12 @@ mod tests {
             + SPARSE_LAYOUT_ROW_BYTES;
         let row_bytes = steady_bytes.max(first_round_bytes) + 2 * (LAYOUT_ROW_BYTES + part_bytes);
         let parameters = Parameters { catalog_rows: 20_000_000, ..create_parameters() };
-        let memory_bytes = BASE_BYTES + row_bytes as u64 * u64::from(parameters.catalog_rows) - 1;
-        let result = Limits::derive(&create_resources(memory_bytes, 1024), &parameters, 1);
-        assert!(result.is_err(), "a worker accepts memory_bytes={memory_bytes}, less than its tables and accumulators");
+        let used_bytes = BASE_BYTES + row_bytes as u64 * u64::from(parameters.catalog_rows);
+        let required_bytes = compute_required_bytes(&parameters, parameters.learning.rule, 1);
+        assert!(
+            required_bytes >= used_bytes,
+            "required_bytes={required_bytes} is less than the tables and accumulators"
+        );
     }
 
     #[test]

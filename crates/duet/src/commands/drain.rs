@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_control::{WorkerShortage, WorkerStatus};
+use duet_control::{WorkerShortage, WorkerState, WorkerStatus};
 use duet_server::api::LedgerStatus;
 use duet_server::{Admin, Change};
 use tokio::time::{Instant, sleep};
@@ -125,6 +125,11 @@ async fn wait_until_drained(admin: &Admin, address: &str) -> Result<()> {
                         format!("fewer than copy_count={copy_count} other workers have disk space")
                     }
                 });
+                let range_count = workers.first().map_or(1, |worker| worker.range.count);
+                let other_count = workers.iter().filter(|worker| worker.state == WorkerState::Active).count();
+                let shortage = shortage.or((other_count < range_count.into()).then(|| {
+                    format!("the memory of the other workers requires {range_count} ranges, each with a worker")
+                }));
                 // Even if this worker is full, a cancellation frees the copies that the others have made.
                 let stops_uploads = shortage.is_some() && state.get_fault().is_none();
                 if is_drained && !stops_uploads {

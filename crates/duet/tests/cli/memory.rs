@@ -3,8 +3,9 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
-use duet_local::{LocalCluster, NodeRole};
+use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::Party;
 use tempfile::TempDir;
 
@@ -15,6 +16,15 @@ use crate::worker_faults::publish_uploads;
 /// Starts a cluster in which `ulimit OPTION` of each worker is the minimum that it names when it refuses a lower one.
 /// A worker has no limit if it starts while `wrapper_directory` has the file `duet.unlimited`.
 async fn start_at_minimum(wrapper_directory: &TempDir, option: &str, catalog_rows: u32) -> (TempDir, LocalCluster) {
+    let wrapper = write_wrapper(wrapper_directory, option);
+    start_cluster_with(|options| {
+        (options.program, options.parameters.catalog_rows) = (wrapper, catalog_rows);
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 1);
+    })
+    .await
+}
+
+fn write_wrapper(wrapper_directory: &TempDir, option: &str) -> PathBuf {
     let wrapper = wrapper_directory.path().join("duet");
     let script = format!(
         r#"#!/bin/sh
@@ -27,11 +37,7 @@ exec '{PROGRAM}' "$@"
     );
     fs::write(&wrapper, script).unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
-    start_cluster_with(|options| {
-        (options.program, options.parameters.catalog_rows) = (wrapper, catalog_rows);
-        (options.coordinators_per_operator, options.workers_per_operator) = (1, 1);
-    })
-    .await
+    wrapper
 }
 
 async fn publish_at_minimum(option: &str, catalog_rows: u32) {
@@ -55,6 +61,40 @@ async fn a_worker_runs_within_its_minimum_memory() {
 #[tokio::test]
 async fn a_worker_runs_within_its_minimum_address_space() {
     publish_at_minimum("-v", 1_000_000).await;
+}
+
+#[tokio::test]
+async fn workers_with_the_memory_of_one_section_divide_the_catalog_and_name_a_shortage() {
+    let wrapper_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (directory, cluster) = start_cluster_with(|options| {
+        options.program = write_wrapper(&wrapper_directory, "-d");
+        (options.parameters.catalog_rows, options.parameters.options.section_rows) = (3 << 16, Some(1 << 16));
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 3);
+    })
+    .await;
+    let (phones, admin) =
+        (Phones::open(directory.path()).remove_send_limit(), cluster.get_admin(Party::Helper).unwrap());
+    publish_uploads(&phones, 2).await;
+    let workers = admin.get_ledger_status().await.unwrap().workers;
+    let mut ranges = Vec::from_iter(workers.iter().map(|worker| worker.range.to_string()));
+    ranges.sort();
+    assert_eq!(ranges, ["1/3", "2/3", "3/3"]);
+
+    let config = format!("--config {}", cluster.get_config_path(Party::Helper).display());
+    let command = format!("parameters --rule ranking {config}");
+    assert_failure(directory.path(), &command, "too little memory for rule=ranking").await;
+    let command = format!("drain {} {config}", workers[0].info.address);
+    assert_failure(directory.path(), &command, "requires 3 ranges").await;
+
+    let worker = NodeId { party: Party::Helper, role: NodeRole::Worker, index: 1 };
+    cluster.kill(worker).unwrap();
+    let expected = "at least 511 MiB of memory for catalog_rows=196608 in 2 ranges and rule=built_in, but the smallest has 480 MiB";
+    let has_refusal =
+        async || admin.get_ledger_status().await.unwrap().refusal.is_some_and(|text| text.contains(expected));
+    wait_until("the status names both figures", has_refusal).await;
+    cluster.start(worker).unwrap();
+    let version = phones.upload().await.unwrap().get_round().get_output_version();
+    assert_eq!(phones.count_updates(version).await, 3);
 }
 
 #[tokio::test]

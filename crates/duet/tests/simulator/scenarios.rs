@@ -60,6 +60,8 @@ test_scenarios! {
     range_failures,
     range_memory_errors,
     range_passes,
+    range_roles,
+    range_serving,
     ranking_updates,
     role_outages,
     round_exceeds_disk,

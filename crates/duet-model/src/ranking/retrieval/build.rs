@@ -34,7 +34,7 @@ pub struct Index {
 impl Index {
     /// Builds the index of all served `rows` of a version, whose Gram matrix is `gram`.
     pub fn build(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = Row>) -> Self {
-        Self::from_entries(gram, Self::encode_rows(settings, gram, (0..).zip(rows)))
+        Self::from_entries(gram, Self::encode_rows(settings, gram, (0..).zip(rows)), 1)
     }
 
     /// Returns the entry of each of `rows`, which are served rows with their indices.
@@ -51,7 +51,8 @@ impl Index {
     }
 
     /// `entries` has one entry for each row, in order. The pages take its memory, and the build needs 16 more bytes a row.
-    pub fn from_entries(gram: &Gram, mut entries: Vec<Entry>) -> Self {
+    /// Its longest step runs on `thread_count` threads, which does not change the result.
+    pub fn from_entries(gram: &Gram, mut entries: Vec<Entry>, thread_count: usize) -> Self {
         let shape = IndexShape::new(entries.len() as u32);
         let mut order =
             Vec::from_iter(entries.iter().filter_map(|entry| Some((Reverse(entry.length_level), entry.get_row()?))));
@@ -65,10 +66,7 @@ impl Index {
         let cluster_count = count_clusters(rows.len() as u32) as usize;
         let centroids =
             train_centroids(&sample_directions(&entries, &rows, SAMPLES_PER_CLUSTER * cluster_count), cluster_count);
-        let (search, mut members) = (ClusterSearch::new(&centroids), vec![Vec::new(); centroids.len()]);
-        for row in rows {
-            members[search.find_cluster(&entries[row as usize].direction) as usize].push(row);
-        }
+        let members = list_members(&centroids, &entries, rows, thread_count);
 
         let (mut clusters, mut slots, mut first_slot) = (Vec::new(), vec![NO_SLOT; entries.len()], 0);
         for (centroid, mut rows) in centroids.into_iter().zip(members).filter(|(_, rows)| !rows.is_empty()) {
@@ -87,6 +85,27 @@ impl Index {
         move_to_slots(&mut entries, slots, shape.page_count as usize * PAGE_ENTRY_COUNT);
         Self { public, pages: bytemuck::cast_slice_box(entries.into_boxed_slice()).into_vec() }
     }
+}
+
+/// Returns those of `rows` that are nearest to each of `centroids`, in their order.
+fn list_members(centroids: &[Direction], entries: &[Entry], rows: Vec<u32>, thread_count: usize) -> Vec<Vec<u32>> {
+    let search = ClusterSearch::new(centroids);
+    let find_clusters = |rows: &[u32]| {
+        Vec::from_iter(rows.iter().map(|&row| search.find_cluster(&entries[row as usize].direction) as u16))
+    };
+    let clusters = std::thread::scope(|scope| {
+        let mut parts = rows.chunks(rows.len().div_ceil(thread_count).max(1));
+        let first_part = parts.next().unwrap_or_default();
+        let threads = Vec::from_iter(parts.map(|rows| scope.spawn(move || find_clusters(rows))));
+        let mut clusters = vec![find_clusters(first_part)];
+        clusters.extend(threads.into_iter().map(|thread| thread.join().expect("a search does not panic")));
+        clusters
+    });
+    let mut sizes = vec![0; centroids.len()];
+    clusters.iter().flatten().for_each(|&cluster| sizes[usize::from(cluster)] += 1);
+    let mut members = Vec::from_iter(sizes.into_iter().map(Vec::with_capacity));
+    rows.into_iter().zip(clusters.iter().flatten()).for_each(|(row, &cluster)| members[usize::from(cluster)].push(row));
+    members
 }
 
 /// Moves each of `entries` to its index in `slots`, in place, and leaves `slot_count` entries. The others become zero.

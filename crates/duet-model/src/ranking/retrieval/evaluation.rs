@@ -25,7 +25,7 @@ impl IndexedPredictor {
     /// Takes the arguments of [`Index::build`].
     pub fn new(settings: &Settings, gram: &Gram, rows: impl Iterator<Item = Row>) -> Self {
         let entries = encode_rows(settings, gram, (0..).zip(rows));
-        let index = Index::from_entries(gram, entries.clone());
+        let index = Index::from_entries(gram, entries.clone(), 1);
         let records = entries.iter().map(|entry| (entry.decode(), None));
         let scorer = Arc::new(TrackIndex::from_records(settings, records, Some(index.public.decode_landmarks())));
         let predictor = Predictor::from_scorer((0..entries.len() as u32).collect(), scorer.clone());

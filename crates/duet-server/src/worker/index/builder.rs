@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use duet_control::{ModelLocations, TIMING, WorkerId};
-use duet_model::{Entry, Gram, Index};
+use duet_model::Index;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{IndexRecord, Party, Payload, Signature, Signed, SignedIndex, Version, hash_bytes};
 use duet_transport::{Router, Side};
@@ -29,7 +29,7 @@ use crate::worker::network::Network;
 use crate::worker::view::{View, wait_for_value};
 use crate::worker::{Identity, Shared, route};
 
-/// The pause after a build is this multiple of its duration, so that builds take under 5% of one core.
+/// The pause after a build is this multiple of its duration, so that builds take under 5% of one worker.
 const PAUSE_FACTOR: u32 = 20;
 /// An index stays in memory during this pause after its successor's build, so a refresh has at least this long.
 const MIN_PAUSE: Duration = Duration::from_secs(5);
@@ -234,8 +234,13 @@ impl IndexBuilder {
     async fn build_index(&self, copy: CopiedVersion) -> Result<Arc<Build>> {
         let start_time = Instant::now();
         let (gram, entries) = self.source.gather_entries(&copy).await?;
-        let gather_ms = start_time.elapsed().as_millis() as u64;
-        let build = self.compute.run(Priority::Index, move || create_build(&copy.locations, &gram, entries)).await;
+        let (gather_ms, thread_count) = (start_time.elapsed().as_millis() as u64, self.compute.thread_count);
+        let build = self
+            .compute
+            .run(Priority::Index, move || {
+                create_build(&copy.locations, Index::from_entries(&gram, entries, thread_count))
+            })
+            .await;
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
         tracing::info!(version = %build.record.version, gather_ms, elapsed_ms, "built an index");
         Ok(Arc::new(build))
@@ -262,8 +267,7 @@ impl HelperBuild {
     }
 }
 
-fn create_build(locations: &ModelLocations, gram: &Gram, entries: Vec<Entry>) -> Build {
-    let Index { public, pages } = Index::from_entries(gram, entries);
+fn create_build(locations: &ModelLocations, Index { public, pages }: Index) -> Build {
     let public_part = Payload::from(borsh::to_vec(&public).expect("the masses of an index are numbers"));
     let (source, chunk_hashes) = (&locations.version.record, IndexRecord::compute_chunk_hashes(&pages));
     let record = IndexRecord {
