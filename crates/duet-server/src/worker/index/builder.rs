@@ -31,6 +31,9 @@ use crate::worker::{Identity, Shared, route};
 
 /// The pause after a build is this multiple of its duration, so that builds take under 5% of one worker.
 const PAUSE_FACTOR: u32 = 20;
+/// These bound the duration that counts for the pause. A build that takes longer has mostly waited for the processor.
+const BASE_CPU_TIME: Duration = Duration::from_millis(500);
+const CPU_TIME_PER_ROW: Duration = Duration::from_micros(10);
 /// An index stays in memory during this pause after its successor's build, so a refresh has at least this long.
 const MIN_PAUSE: Duration = Duration::from_secs(5);
 /// The pause after a failure. Each further failure adds the duration of its build, up to [`PAUSE_FACTOR`] times.
@@ -116,7 +119,10 @@ impl IndexBuilder {
             IndexState::Current | IndexState::Unused => return,
             _ if failure_count > 0 => RETRY_DELAY + build_time * (failure_count - 1).min(PAUSE_FACTOR),
             IndexState::Missing => Duration::ZERO,
-            IndexState::Outdated => MIN_PAUSE.max(build_time * PAUSE_FACTOR),
+            IndexState::Outdated => {
+                let max_cpu_time = BASE_CPU_TIME + CPU_TIME_PER_ROW * parameters.catalog_rows;
+                MIN_PAUSE.max(build_time.min(max_cpu_time) * PAUSE_FACTOR)
+            }
         };
         if last_end_time.is_some_and(|time| time.elapsed() < pause) {
             return;
