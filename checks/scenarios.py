@@ -267,6 +267,23 @@ def add_roles(settings: Table) -> Table:
     return settings | {"catalog_rows": catalog_rows, "cluster": settings.get("cluster", {}) | ROLE_CLUSTER}
 
 
+def create_range_scenarios(scenarios: dict[str, Table]) -> dict[str, Table]:
+    """Repeats some of `scenarios` with three ranges of two workers, or with two ranges that have roles."""
+    cluster = {"workers_per_operator": 6, "min_range_count": 3}
+    role_cluster = {"workers_per_operator": 8, "min_range_count": 2, "min_workers_for_roles": 2}
+    clusters = {
+        "kill-nodes-gaussian": cluster,
+        "wipe-nodes-false-checksums": cluster,
+        "flips-and-crashes": cluster,
+        "private-crashes": cluster,
+        "random-uniform": cluster,
+        "hostile-power_loss": role_cluster,
+        "single-links": role_cluster,
+    }
+    geometry = {"catalog_rows": 13000, "section_rows": 2048}
+    return {f"ranges-{name}": scenarios[name] | geometry | {"cluster": cluster} for name, cluster in clusters.items()}
+
+
 def format_entries(table: Table) -> str:
     return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
 
@@ -300,4 +317,5 @@ def create_scenarios() -> dict[str, str]:
         for name, settings in scenarios.items()
         if all(fault["action"] != "flip_bit" for fault in settings.get("faults", []))
     }
-    return {name: format_scenario(name, settings) for name, settings in (scenarios | create_large_scenarios()).items()}
+    scenarios |= create_large_scenarios() | create_range_scenarios(scenarios)
+    return {name: format_scenario(name, settings) for name, settings in scenarios.items()}
