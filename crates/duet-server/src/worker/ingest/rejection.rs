@@ -100,17 +100,20 @@ impl Ingest {
     }
 
     /// Returns the workers other than `checker` to ask for the terms of `range`, or none if this one should compute them.
+    /// Those of other ranges come last, so that the confirmation depends on no single worker.
     fn list_repeaters(&self, range: RangeId, checker: WorkerId) -> Result<Vec<WorkerInfo>> {
         let is_checker = checker == self.identity.id;
-        if !is_checker && range == self.view.get_range() {
-            return Ok(Vec::new());
-        }
         let mut workers =
             self.network.list_neighbors(Side::Own, |member| member.id != checker && member.range == range);
-        if workers.is_empty() && is_checker {
-            workers = self.network.list_neighbors(Side::Own, |_| true);
-            ensure!(!workers.is_empty(), "no other worker can repeat the check of range {range}");
+        workers.retain(|worker| self.network.is_healthy(Side::Own, worker.get_id()));
+        if !is_checker && (workers.is_empty() || range == self.view.get_range()) {
+            return Ok(Vec::new());
         }
+        workers.extend((!is_checker).then(|| self.identity.info.clone()));
+        let mut others = self.network.list_neighbors(Side::Own, |member| member.id != checker);
+        others.retain(|other| !workers.contains(other));
+        workers.extend(others);
+        ensure!(!workers.is_empty(), "no other worker can repeat the check of range {range}");
         Ok(workers)
     }
 
