@@ -51,7 +51,8 @@ const CAPACITY_TIMEOUT: Duration = Duration::from_secs(2);
 const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The queues stay long enough to keep the cores busy until refused phones return.
 const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
-const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(8);
+/// The pace of the answers bounds the uploads, so only a burst of retries gets this far.
+const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(16);
 /// A request's priority adds up to this to `CAPACITY_TIMEOUT` and to `MAX_FETCH_BACKLOG`. Refused devices thus hold the
 /// backlog above the limit of later ones, and a device that never returns reserves nothing.
 const MAX_PRIORITY_EXTENSION: Duration = Duration::from_secs(2);

@@ -103,10 +103,10 @@ impl Ingest {
             let rows_per_thread = row_count.div_ceil(thread_count);
             let upload_count =
                 (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
-            let get_linger = || self.view.get_batch_interval().max(window.get_saturated_linger(upload_count));
-            let (jobs, permit) = batches.gather_batch(upload_count, get_linger).await?;
             // The screening and the submission each wait for half a batch interval at a gateway.
             window.set_target(rows_per_thread, self.view.get_batch_interval());
+            let get_linger = || self.view.get_batch_interval().max(window.get_saturated_linger(upload_count));
+            let (jobs, permit) = batches.gather_batch(upload_count, get_linger).await?;
             window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             self.metrics.record_window("upload", window.get_status().limit);
             tokio::spawn(self.clone().process_uploads(jobs, permit));

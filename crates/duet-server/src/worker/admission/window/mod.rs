@@ -22,6 +22,10 @@ use self::pace::Pace;
 const BASE_TARGET: Duration = Duration::from_secs(1);
 /// A worker of one core needs about 2 s of requests in progress at 2,000,000 rows, or its batches shrink.
 const TARGET_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(500);
+/// Until more is measured, answers leave as fast as a worker could evaluate their uploads at twice the kernel's time.
+const INITIAL_INTERVAL_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(10);
+/// Answers that are due within this time leave together, because a timer has a resolution of 1 ms.
+const MIN_RELEASE_INTERVAL: Duration = Duration::from_millis(20);
 /// The keys that a pass evaluates in one vector.
 pub(crate) const VECTOR_KEY_COUNT: usize = 4;
 /// An answer leaves after this long at any pace, well before its phone gives up.
@@ -86,7 +90,9 @@ impl Default for Window {
 impl Window {
     /// Sets the target latency for kernels that have `rows_per_thread`, and for `batching_delay` on the way.
     pub(crate) fn set_target(&self, rows_per_thread: u32, batching_delay: Duration) {
-        self.state.lock().limit.min_target = BASE_TARGET + TARGET_PER_ROW_AND_THREAD * rows_per_thread + batching_delay;
+        let State { limit, pace, .. } = &mut *self.state.lock();
+        limit.min_target = BASE_TARGET + TARGET_PER_ROW_AND_THREAD * rows_per_thread + batching_delay;
+        pace.initial_interval = INITIAL_INTERVAL_PER_ROW_AND_THREAD * rows_per_thread;
     }
 
     /// Passes on the ledger's `epoch`, which changes at the same time at all workers.
@@ -102,8 +108,7 @@ impl Window {
 
     /// Records that a request has entered the queue.
     pub(crate) fn record_arrival(&self) {
-        let State { limit, pace, .. } = &mut *self.state.lock();
-        pace.record_counts(limit, 0, 1);
+        self.state.lock().pace.record_upload();
     }
 
     pub(crate) fn get_status(&self) -> WindowStatus {
@@ -234,11 +239,11 @@ impl Window {
                     continue;
                 }
                 // Answers leave in groups, so that their uploads share segments.
-                let group_size = if interval.is_zero() { answers.len() } else { limit.div_ceil(4) };
+                let group_size = limit.div_ceil(4).max(MIN_RELEASE_INTERVAL.div_duration_f64(interval) as usize);
                 *last_release = (Instant::now(), answers.by_ref().take(group_size).map(&mut release).count());
-                let State { limit, pace, held_count, .. } = &mut *self.state.lock();
+                let State { pace, held_count, .. } = &mut *self.state.lock();
                 *held_count -= last_release.1;
-                pace.record_counts(limit, last_release.1, 0);
+                pace.record_answers(last_release.1);
             }
         };
         let _ = timeout(MAX_HOLD_TIME, pace).await;
@@ -259,6 +264,7 @@ impl BatchPermit {
         let sample = Sample { batch_size, in_flight_count, limit, latency: start_time.elapsed(), is_probe };
         let State { limit, pace, request_count, .. } = &mut *self.window.state.lock();
         limit.record_sample(sample);
+        pace.record_acks(batch_size);
         if limit.has_queue() && *request_count > limit.get_limit() / 2 {
             pace.record_saturation();
         }

@@ -23,6 +23,8 @@ struct Model {
     training_time: Duration,
     /// The share of the answers that lead to an upload.
     upload_share: f64,
+    /// The sessions that start at each worker at time zero.
+    burst_size: usize,
 }
 
 const FLEET: Model = Model {
@@ -31,6 +33,7 @@ const FLEET: Model = Model {
     base_latency: Duration::from_millis(300),
     training_time: Duration::from_millis(200),
     upload_share: 1.0,
+    burst_size: 0,
 };
 
 struct Cluster {
@@ -40,6 +43,8 @@ struct Cluster {
     idle_time: Instant,
     /// The worker and the latency of each ack.
     acks: Vec<(usize, Duration)>,
+    /// The uploads that a worker would have refused for its backlog.
+    refused_upload_count: usize,
 }
 
 type SharedCluster = Arc<Mutex<Cluster>>;
@@ -81,6 +86,7 @@ async fn gather_batch(
 
 async fn run_worker(cluster: SharedCluster, worker_index: usize) {
     let (fetch_window, upload_window) = (Arc::<Window>::default(), Arc::<Window>::default());
+    upload_window.state.lock().pace.initial_interval = INITIAL_INTERVAL_PER_ROW_AND_THREAD * 500_000;
     let ((fetch_sender, mut fetches), (upload_sender, mut uploads)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let run_session = || {
@@ -96,13 +102,16 @@ async fn run_worker(cluster: SharedCluster, worker_index: usize) {
             sleep(delay).await;
             if cluster.lock().rng.random_bool(upload_share) {
                 let start_time = Instant::now();
+                cluster.lock().refused_upload_count +=
+                    usize::from(upload_window.exceeds_delay(Duration::from_secs(16)));
                 send_request(&upload_window, &upload_sender).await;
                 cluster.lock().acks.push((worker_index, start_time.elapsed()));
             }
         }
     };
     let run_arrivals = async {
-        let mut arrival_time = Instant::now();
+        let (mut arrival_time, burst_size) = (Instant::now(), cluster.lock().model.burst_size);
+        (0..burst_size).for_each(|_| _ = tokio::spawn(run_session()));
         loop {
             let Model { uploads_per_second, upload_share, worker_count, .. } = cluster.lock().model;
             let interval = Duration::from_secs(worker_count as u64).mul_f64(upload_share) / uploads_per_second;
@@ -144,11 +153,17 @@ async fn run_worker(cluster: SharedCluster, worker_index: usize) {
     tokio::join!(run_arrivals, run_fetches, run_uploads, run_epochs);
 }
 
+/// Starts `model` with a bottleneck that does nothing for `startup_time`.
+fn start_cluster(model: Model, startup_time: Duration) -> SharedCluster {
+    let (rng, idle_time) = (ChaCha8Rng::seed_from_u64(1), Instant::now() + startup_time);
+    let cluster = Arc::new(Mutex::new(Cluster { model, rng, idle_time, acks: Vec::new(), refused_upload_count: 0 }));
+    (0..model.worker_count).for_each(|index| _ = tokio::spawn(run_worker(cluster.clone(), index)));
+    cluster
+}
+
 /// Runs each of `models` in turn, and asserts that the last reaches `min_utilization` with a p99 below `max_latency`.
 async fn assert_saturates(models: &[Model], min_utilization: f64, max_latency: Duration) {
-    let (model, rng) = (models[0], ChaCha8Rng::seed_from_u64(1));
-    let cluster = Arc::new(Mutex::new(Cluster { model, rng, idle_time: Instant::now(), acks: Vec::new() }));
-    (0..model.worker_count).for_each(|index| _ = tokio::spawn(run_worker(cluster.clone(), index)));
+    let cluster = start_cluster(models[0], Duration::ZERO);
     for model in models {
         cluster.lock().model = *model;
         sleep(WARM_UP + 10 * model.base_latency).await;
@@ -169,6 +184,28 @@ async fn assert_saturates(models: &[Model], min_utilization: f64, max_latency: D
 #[tokio::test(start_paused = true)]
 async fn fast_workers_saturate_their_bottleneck() {
     assert_saturates(&[FLEET], 0.95, Duration::from_secs(2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn phones_that_train_as_long_as_the_sdk_keep_the_queue_short() {
+    let model = Model { uploads_per_second: 1200, training_time: Duration::from_millis(1500), ..FLEET };
+    assert_saturates(&[model], 0.95, Duration::from_secs(2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_at_a_new_cluster_causes_no_refused_upload() {
+    for (startup_ms, training_ms) in [(0, 200), (1500, 200), (0, 1500), (2500, 1500)] {
+        let training_time = Duration::from_millis(training_ms);
+        let model = Model { uploads_per_second: 600, training_time, burst_size: 1600, ..FLEET };
+        let cluster = start_cluster(model, Duration::from_millis(startup_ms));
+        sleep(Duration::from_secs(20)).await;
+        let Cluster { acks, refused_upload_count, .. } = &*cluster.lock();
+        let (ack_count, max_latency) = (acks.len(), acks.iter().map(|(_, latency)| *latency).max().unwrap());
+        assert!(
+            *refused_upload_count == 0 && ack_count >= 7000 && max_latency <= Duration::from_secs(10),
+            "refused_upload_count={refused_upload_count} ack_count={ack_count} max_latency={max_latency:?} for {model:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
