@@ -54,7 +54,10 @@ impl fmt::Display for MemoryRequirement {
         if *range_count > 1 {
             write!(formatter, " in {range_count} ranges")?;
         }
-        write!(formatter, " and rule={rule}")
+        if *rule != Rule::BuiltIn {
+            write!(formatter, " and rule={rule}")?;
+        }
+        Ok(())
     }
 }
 

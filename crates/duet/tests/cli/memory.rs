@@ -88,7 +88,7 @@ async fn workers_with_the_memory_of_one_section_divide_the_catalog_and_name_a_sh
 
     let worker = NodeId { party: Party::Helper, role: NodeRole::Worker, index: 1 };
     cluster.kill(worker).unwrap();
-    let expected = "at least 511 MiB of memory for catalog_rows=196608 in 2 ranges and rule=built_in, but the smallest has 480 MiB";
+    let expected = "at least 511 MiB of memory for catalog_rows=196608 in 2 ranges, but the smallest has 480 MiB";
     let has_refusal =
         async || admin.get_ledger_status().await.unwrap().refusal.is_some_and(|text| text.contains(expected));
     wait_until("the status names both figures", has_refusal).await;
