@@ -11,6 +11,7 @@ mod node;
 mod operator;
 mod row_list;
 mod runtime;
+mod sizing;
 mod status;
 mod training;
 

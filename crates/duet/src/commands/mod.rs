@@ -19,6 +19,7 @@ mod local;
 mod model;
 mod parameters;
 mod pause;
+mod plan;
 mod recommend;
 mod recover;
 mod remove;
@@ -45,6 +46,7 @@ pub enum Command {
     Recommend(recommend::Arguments),
     Leakage(leakage::Arguments),
     Local(local::Arguments),
+    Plan(plan::Arguments),
     Bench(bench::Arguments),
     BenchLedger(bench_ledger::Arguments),
     Simulate(simulate::Arguments),
@@ -96,6 +98,7 @@ impl Command {
             Self::Recommend(arguments) => recommend::run(arguments),
             Self::Leakage(arguments) => leakage::run(arguments),
             Self::Local(arguments) => local::run(arguments),
+            Self::Plan(arguments) => plan::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::BenchLedger(arguments) => bench_ledger::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),

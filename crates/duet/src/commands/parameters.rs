@@ -106,7 +106,7 @@ impl NewValues {
     }
 }
 
-fn parse_rule(name: &str) -> serde_json::Result<Rule> {
+pub(super) fn parse_rule(name: &str) -> serde_json::Result<Rule> {
     serde_json::from_value(name.into())
 }
 

@@ -18,6 +18,7 @@ mod node;
 mod old_ledgers;
 mod ownership;
 mod parameters;
+mod plan;
 mod ranking;
 mod record_pages;
 mod retention;

@@ -131,6 +131,47 @@ async fn retained_versions_survive_the_loss_of_one_operators_worker_disks() {
         .await;
 }
 
+#[tokio::test]
+async fn versions_of_a_large_catalog_are_deltas_that_survive_restarts_lost_disks_and_the_deletion_of_their_bases() {
+    const ROW_COUNT: u32 = 1 << 16;
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator, options.round_size) = (1, 2, 1);
+        options.parameters.options = RetentionPolicy::from_counts(100, 100).into();
+        (options.parameters.catalog_rows, options.parameters.max_staleness) = (ROW_COUNT, 2);
+    })
+    .await;
+    let (directory, phones) = (directory.path(), Phones::open(directory.path()));
+    for version in 1..=LATEST_VERSION {
+        phones.upload().await.unwrap();
+        phones.count_updates(Version(version)).await;
+    }
+    let leader = cluster.get_admin(Party::Leader).unwrap();
+    let expected = leader.download_model(Version(LATEST_VERSION)).await.unwrap();
+    erase_workers(&cluster, Party::Leader);
+    list_workers(&cluster, Party::Helper).for_each(|worker| cluster.kill(worker.id).unwrap());
+    cluster.start_all().unwrap();
+    let file_count = 2 * 64 * (LATEST_VERSION as usize + 1);
+    wait_until("the leader has its files again", async || {
+        count_files(&cluster, Party::Leader, &["shard-"]) == file_count
+    })
+    .await;
+    wait_until_healthy(directory, &cluster, &Vec::from_iter(0..=LATEST_VERSION)).await;
+    for worker in PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party)) {
+        let size_bytes: u64 = list_files(worker, &["shard-"]).iter().map(|path| path.metadata().unwrap().len()).sum();
+        assert!(size_bytes < 2 * 272 * u64::from(ROW_COUNT), "{:?} has {size_bytes} bytes of shards", worker.id);
+    }
+
+    change_retention(directory, 3).await;
+    for party in PARTIES {
+        wait_until("each shard has at most three retained versions and two deleted bases", async || {
+            count_files(&cluster, party, &["shard-"]) <= 2 * 64 * 5
+        })
+        .await;
+        let admin = cluster.get_admin(party).unwrap();
+        assert!(admin.download_model(Version(LATEST_VERSION)).await.unwrap() == expected, "{party:?}");
+    }
+}
+
 /// Limits each of the helper's workers to the size of 6 models, from its next start.
 fn limit_helper_disks(cluster: &LocalCluster) {
     let model_count = 6;

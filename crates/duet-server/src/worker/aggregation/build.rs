@@ -25,6 +25,8 @@ use crate::worker::storage::delta::encode_delta;
 
 /// The builds that hold whole shards at once.
 const MAX_BULK_BUILDS: usize = 8;
+/// Fewer run if their shards would exceed this. A build holds about three times its shard.
+const MAX_BULK_BYTES: usize = 96 << 20;
 
 pub(super) struct Builder {
     compute: Arc<Compute>,
@@ -51,6 +53,7 @@ struct CorrectedBuild {
 
 impl Builder {
     pub(super) fn new(shared: &Shared, storage: Arc<Storage>, plans: Arc<Plans>, exchange: Exchange) -> Self {
+        let shard_bytes = shared.identity.deployment.get_geometry().get_shard_rows(0).len() * ROW_BYTES;
         Self {
             compute: shared.compute.clone(),
             events: shared.events.clone(),
@@ -60,7 +63,7 @@ impl Builder {
             exchange,
             catalog_rows: shared.identity.deployment.get_geometry().row_count,
             min_width: WidthHistory::get_min_width(shared.identity.deployment.get_parameters().learning.noise.as_ref()),
-            bulk_slots: Semaphore::new(MAX_BULK_BUILDS),
+            bulk_slots: Semaphore::new((MAX_BULK_BYTES / shard_bytes).clamp(2, MAX_BULK_BUILDS)),
             builds: Mutex::default(),
             corrected_builds: Mutex::default(),
         }

@@ -1,0 +1,57 @@
+//! `duet plan`.
+
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::support::{assert_failure, run_duet};
+
+async fn compute_plan(arguments: &str) -> Value {
+    serde_json::from_str(&run_duet(Path::new("."), &format!("plan --json {arguments}")).await).unwrap()
+}
+
+/// The runs are those of `journal/sizing-model.md`. Each saturated 132 cores of an operator.
+#[tokio::test]
+async fn a_plan_is_within_a_quarter_of_the_measured_runs() {
+    for (rule, core_speed, round_seconds, egress_bytes) in
+        [("app_supplied", 1.0, 36.4, 274e3), ("ranking", 1.0, 42.4, 293e3), ("app_supplied", 0.6, 61.2, 276e3)]
+    {
+        let listener_count = (200_000.0 / round_seconds * 86_400.0) as u64;
+        let demand = format!("--listeners {listener_count} --peak-ratio 1 --refreshes 0 --round-size 200000");
+        let machines = format!("--worker-memory-gib 16 --core-speed {core_speed}");
+        let plan = compute_plan(&format!("--rows 2000000 --rule {rule} {demand} {machines}")).await;
+        for (key, measured) in [("saturated_core_count", 132.0), ("egress_bytes_per_update", egress_bytes)] {
+            assert!((0.75..1.25).contains(&(plan[key].as_f64().unwrap() / measured)), "{key} in {plan}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn smaller_workers_get_more_ranges_and_recommendations_cost_cores_and_egress() {
+    let demand = "--listeners 40000000 --rows 30000000 --round-size 60000";
+    let (plan, small_plan) =
+        (compute_plan(demand).await, compute_plan(&format!("{demand} --worker-memory-gib 4")).await);
+    let get_number = |plan: &Value, pointer| plan.pointer(pointer).unwrap().as_f64().unwrap();
+    assert!(get_number(&plan, "/worker_memory_bytes") <= 6.0 * 2_f64.powi(30), "{plan}");
+    assert!(get_number(&small_plan, "/range_count") > get_number(&plan, "/range_count"), "{small_plan}");
+    let training_plan = compute_plan(&format!("{demand} --refreshes 0")).await;
+    for pointer in ["/worker_count", "/egress_bytes_per_day", "/daily_cost/total"] {
+        assert!(get_number(&training_plan, pointer) < get_number(&plan, pointer), "{pointer}");
+    }
+    assert!(run_duet(Path::new("."), &format!("plan {demand}")).await.contains("at 0.04 a core-hour"));
+}
+
+#[tokio::test]
+async fn an_impossible_plan_is_refused_with_its_cause() {
+    for (arguments, expected) in [
+        ("--rows 70000000 --round-size 100", "row_count=70000000"),
+        ("--rows 0 --round-size 100", "row_count=0"),
+        ("--rows 1000 --round-size 4000000000", "max_round_size"),
+        ("--rows 30000000 --round-size 100 --worker-memory-gib 0.5", "MiB of memory for catalog_rows=30000000"),
+        ("--rows 1000 --round-size 100 --core-speed 0.000001", "over 1000 workers"),
+        ("--rows 1000 --round-size 100 --egress-gb-price nan", "expected a finite number"),
+        ("--rows 1000 --round-size 100 --rule app_supplied --refreshes 1", "need --rule ranking"),
+    ] {
+        assert_failure(Path::new("."), &format!("plan --listeners 1000000 {arguments}"), expected).await;
+    }
+}
