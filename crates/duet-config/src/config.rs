@@ -227,6 +227,19 @@ max_round_size = 30000
 "#;
 
     #[test]
+    fn only_a_new_file_gives_a_large_catalog_sections() {
+        let directory = tempfile::tempdir().unwrap();
+        for (format_version, has_sections) in [(2, false), (3, true)] {
+            let text = LEADER.replace("format_version = 1", &format!("format_version = {format_version}"));
+            let config = Config::parse(&text.replace("catalog_rows = 1000", "catalog_rows = 30000000")).unwrap();
+            assert_eq!(config.parameters.get_geometry().get_section_count() > 1, has_sections);
+            let path = directory.path().join("duet.toml");
+            config.save(&path).unwrap();
+            assert_eq!(Config::parse(&files::read_text(&path).unwrap()).unwrap().parameters, config.parameters);
+        }
+    }
+
+    #[test]
     fn errors_name_the_key() {
         for (old, new, expected) in [
             ("format_version = 1", "format_version = 4\nfuture_key = 1", "format_version=4"),

@@ -375,3 +375,16 @@ async fn a_ranking_upload_is_compact_after_the_first_epoch_whatever_the_ratings(
         }
     }
 }
+
+#[tokio::test]
+async fn a_phone_takes_a_geometry_only_from_a_record_that_both_operators_signed() {
+    let cluster = MockCluster::start(1);
+    let growth = cluster.lock().deployment.get_parameters().grow_catalog(2 * CATALOG_ROWS, None);
+    let mut forged = cluster.connect().get_version(duet_protocol::Party::Leader, None).await.unwrap();
+    forged.record.changes.parameters = Some(growth);
+    cluster.lock().service.grown_version = Some(forged);
+    let connection = cluster.connect();
+    let error = connection.get_sealing_keys().await.unwrap_err();
+    assert!(error.to_string().contains("not the one that the co-signed header names"), "{error}");
+    assert_eq!(connection.get_current_deployment().get_geometry().row_count, CATALOG_ROWS);
+}

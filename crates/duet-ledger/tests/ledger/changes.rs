@@ -287,3 +287,29 @@ fn a_segment_that_spans_two_rounds_is_deleted_once_both_are_published() {
     pair.publish_version();
     assert!(pair.get_chain().is_garbage(&segment), "a published upload is still stored");
 }
+
+#[test]
+fn the_catalog_only_grows_and_no_growth_joins_a_restore() {
+    let mut pair = LedgerPair::with_initial_version(4);
+    let first = pair.get_chain().get_parameters();
+    let create_growth =
+        |row_count, section_rows| CosignedChange::SetParameters(first.grow_catalog(row_count, Some(section_rows)));
+    let (row_count, shard_count) = (first.catalog_rows, first.get_shard_count());
+    assert!(!commit_change(&mut pair, create_growth(row_count - 1, 1024)));
+    assert!(!commit_change(&mut pair, create_growth(row_count, 1024)), "the row count identifies a geometry");
+
+    let mut restoring = pair.clone();
+    restoring.submit_uploads(&[create_upload(0, 0)]);
+    assert!(commit_change(&mut restoring, create_restore()));
+    assert!(!commit_change(&mut restoring, create_growth(row_count + 1024, 1024)));
+
+    assert!(commit_change(&mut pair, create_growth(row_count + 1024, 1024)));
+    let chain = pair.get_chain();
+    assert_eq!((chain.get_geometry().row_count, chain.get_next_geometry().row_count), (row_count, row_count + 1024));
+    let create_manifest = |count| Manifest::from_shards(vec![create_digest(1); count as usize]);
+    assert!(chain.derive_next_record(&create_manifest(shard_count)).is_none());
+    let publication = pair.keys.sign_publication(chain, create_manifest(shard_count + 1));
+    pair.commit_block(BlockBody { publication, ..pair.create_body() });
+    assert_eq!(pair.get_chain().get_geometry().row_count, row_count + 1024);
+    assert!(!commit_change(&mut pair, CosignedChange::SetParameters((&first).into())), "that would undo the growth");
+}

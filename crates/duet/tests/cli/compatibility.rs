@@ -156,6 +156,13 @@ async fn continue_from_archive(path: &Path) {
     let unlisted_upload = StoredUpload { id: UploadId([7; 16]), bytes: [&[1], &upload.bytes[1..]].concat() };
     let error = resend_upload(&phones, &phone_state, &unlisted_upload).await.unwrap_err();
     assert_eq!((error.get_code(), error.get_outcome()), (Some(ErrorCode::Expired), Outcome::Rejected), "{error}");
+
+    let version = crate::growth::grow_catalog(directory, &cluster, 3000).await;
+    assert_eq!(phones.count_updates(version).await, update_count);
+    assert_eq!(phone.fetch_rows(&[2999]).await.unwrap().rows[0].unwrap()[..67], [0; 67]);
+    assert_eq!(resend_upload(&phones, &phone_state, &upload).await.unwrap(), OPEN_ROUND);
+    let (first_ack, _) = (phones.upload().await.unwrap(), phones.upload().await.unwrap());
+    assert_eq!(phones.count_updates(first_ack.get_round().get_output_version()).await, update_count + 2);
     assert!(run_duet(directory, "audit deployment.json").await.contains("no violation"));
     cluster.stop_all().unwrap();
 }

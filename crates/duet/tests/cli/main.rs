@@ -7,6 +7,7 @@ mod compatibility;
 mod confirmations;
 mod coordinators;
 mod earlier_blocks;
+mod growth;
 mod interruption;
 mod known_issues;
 mod ledger;
