@@ -1,5 +1,6 @@
 //! The figures of a run.
 
+mod growths;
 mod steady_state;
 mod text;
 
@@ -54,6 +55,9 @@ pub struct Report {
     pub attempts: BTreeMap<String, usize>,
     /// The number of fetch attempts that failed, with each result.
     pub failed_fetches: BTreeMap<String, usize>,
+    /// For each growth of the catalog, the time from the last upload before it to the first ack after it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub growth_pause_seconds: Vec<f64>,
     /// The number of faults that fired.
     pub fault_count: usize,
     /// Each worker that was cordoned, with the reasons in their order.
@@ -197,6 +201,7 @@ impl Report {
             phone_received_bytes: history.traffic.received_bytes,
             attempts: count_results(history.attempts.iter().map(|attempt| attempt.result)),
             failed_fetches: count_results(history.failed_fetches.iter().map(|fetch| fetch.result)),
+            growth_pause_seconds: growths::measure_pauses(evidence),
             fault_count: history.faults.len(),
             cordons: cordons.into_group_map().into_iter().collect(),
             rounds,

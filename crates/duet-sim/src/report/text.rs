@@ -53,6 +53,9 @@ impl fmt::Display for Report {
             write!(output, "{steady_state}")?;
         }
         write_waits(output, "", [self.fetch_ms, self.upload_ms, self.seal_to_publish_ms])?;
+        for seconds in &self.growth_pause_seconds {
+            writeln!(output, "growth           no ack for {seconds:.2} s")?;
+        }
         writeln!(output, "in flight        at most {} sessions", self.peak_session_count)?;
         writeln!(output, "phone bytes      {} sent, {} received", self.phone_sent_bytes, self.phone_received_bytes)?;
         for (name, counts) in [("attempts", &self.attempts), ("failed fetches", &self.failed_fetches)] {
