@@ -236,21 +236,25 @@ impl Phone {
 
     async fn fetch_selected_rows(
         &mut self,
-        (mut selection, row_count): (RowSelection, u32),
+        (mut selection, mut row_count): (RowSelection, u32),
         all_ratings: &[Rating],
         rng: &mut ChaCha12Rng,
     ) -> Result<TrainingInput, Error> {
-        // The rows that service discovery shows to be new need cover too.
         self.get_token()?;
         self.get_sealing_keys().await?;
-        if self.connection.get_current_deployment().get_geometry().row_count != row_count {
-            self.draw_resume_time();
-            selection = self.select_rows(all_ratings, rng).await?.0;
-            wait_for_deadline(self.resume_at).await;
-        }
-        let (fetched, tree) = self.fetch_rows_and_tree(&selection.list_row_indices()).await?;
+        // New rows need cover too, whether service discovery shows the growth or the leader hides it until the fetch.
+        let (fetched, tree) = loop {
+            if self.connection.get_current_deployment().get_geometry().row_count != row_count {
+                self.draw_resume_time();
+                (selection, row_count) = self.select_rows(all_ratings, rng).await?;
+                wait_for_deadline(self.resume_at).await;
+            }
+            let (fetched, tree) = self.fetch_rows_and_tree(&selection.list_row_indices()).await?;
+            if self.connection.derive_geometry(fetched.changed_parameters).row_count == row_count {
+                break (fetched, tree);
+            }
+        };
         let FetchedRows { version, changed_parameters, gram, rows, .. } = fetched;
-        let row_count = self.connection.derive_geometry(changed_parameters).row_count;
         check_row_indices(row_count, all_ratings.iter().map(|rating| rating.row))?;
         let dropped_row_count = rows.iter().filter(|row| row.is_none()).count();
         let FetchedSelection { ratings, rated_rows: rows, cover_rows } = selection.attach_rows(rows);

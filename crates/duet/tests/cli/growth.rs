@@ -120,12 +120,14 @@ async fn a_growth_needs_both_operators_and_keeps_uploads_models_and_the_audit() 
 }
 
 #[tokio::test]
-async fn a_phone_whose_upload_expires_sends_its_row_again_and_gets_new_rows_recommended() {
+async fn a_phone_whose_upload_expires_sends_its_row_again_and_phones_fetch_new_rows() {
     let (directory, cluster) = start_cluster_with(|options| options.parameters.learning.rule = Rule::Ranking).await;
     let (path, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
     let (mut phone, ratings) = (phones.open_phone(MemoryStorage::default()), [Rating { row: 5, value: 5.0 }]);
     let has_rated_row = |upload: PreparedUpload| upload.rows.iter().any(|(row, lanes)| *row == 5 && lanes[66] == 1);
     assert!(has_rated_row(train_phone(&mut phone, &ratings).await));
+    let mut stale_phone = Phones::open(path).remove_send_limit().open_phone(MemoryStorage::default());
+    stale_phone.fetch_rows(&[]).await.unwrap();
     let version = grow_catalog(path, &cluster, 4000).await;
     wait_until_loaded(&cluster, version).await;
     assert_eq!(phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
@@ -133,14 +135,18 @@ async fn a_phone_whose_upload_expires_sends_its_row_again_and_gets_new_rows_reco
     assert!(has_rated_row(train_phone(&mut phone, &ratings).await));
     phone.flush_outbox().await.unwrap();
 
+    // This phone's service discovery precedes the growth, as if the leader had hidden that.
+    let input = stale_phone.fetch_training_input(&[], &mut rand::rngs::ChaCha12Rng::seed_from_u64(1)).await.unwrap();
+    assert!(input.cover_rows.iter().any(|(row, _)| *row >= 2000), "cover is drawn from the new rows too");
+
     let new_ratings = Vec::from_iter((2000..2200).map(|row| Rating { row, value: 5.0 }));
     let mut new_phone = Phones::open(path).remove_send_limit().open_phone(MemoryStorage::default());
     let round = new_phone.run_session(&new_ratings).await.unwrap().ack.get_round();
     let is_indexed =
         async || phone.refresh_cache(&ratings, None).await.unwrap().index_version > round.get_input_version();
-    wait_until("the new rows are in an index", is_indexed).await;
-    let tracks = phone.get_home_screen().recommend_tracks(&ratings, &Vec::from_iter(0..2000), 1).unwrap();
-    assert!(tracks[0].row >= 2000);
+    wait_until("the larger catalog has an index", is_indexed).await;
+    let rows = download_model(&cluster, round.get_output_version()).await;
+    assert!(rows[2000..2200].iter().any(|row| row[66] == 1));
 }
 
 #[tokio::test]

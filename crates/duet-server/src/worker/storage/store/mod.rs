@@ -215,6 +215,13 @@ impl BlobStore {
             && max_bytes.is_none_or(|max_bytes| self.get_stored_bytes() < max_bytes)
     }
 
+    /// Returns the free bytes, of which all but the reserve must also be within `max_bytes`.
+    pub(crate) fn get_free_bytes(&self) -> u64 {
+        let DiskLimits { max_bytes, reserve } = *self.limits.lock();
+        let quota_bytes = max_bytes.unwrap_or(u64::MAX).saturating_sub(self.get_stored_bytes());
+        self.disk.get_free_bytes().min(quota_bytes.saturating_add(reserve.size_bytes))
+    }
+
     /// Returns whether a write has failed for lack of space, and no probe has succeeded since.
     pub(crate) fn is_out_of_space(&self) -> bool {
         self.is_out_of_space.load(Ordering::Relaxed)
