@@ -43,6 +43,8 @@ pub struct StorageChecker {
     deleted_files: BTreeSet<String>,
     /// The copies that have been the base of a delta. Their files can outlast their deletion by any time.
     bases: BTreeSet<(NodeId, String)>,
+    /// The copies whose worker has verified enough others to delete them, since it last stored or listed them.
+    surplus_copies: BTreeSet<(NodeId, String)>,
     /// The parts of the operator updates of the latest rounds that had any.
     applied_parts: VecDeque<Vec<BlobId>>,
 }
@@ -58,6 +60,7 @@ impl StorageChecker {
             proxied_requests: BTreeMap::new(),
             deleted_files: BTreeSet::new(),
             bases: BTreeSet::new(),
+            surplus_copies: BTreeSet::new(),
             applied_parts: VecDeque::new(),
         }
     }
@@ -74,6 +77,7 @@ impl StorageChecker {
     pub fn observe_copy(&mut self, worker: NodeId, name: &str) {
         self.writers.entry(name.to_owned()).or_default().insert(worker);
         self.lost_copies.remove(&(worker, name.to_owned()));
+        self.surplus_copies.remove(&(worker, name.to_owned()));
     }
 
     /// Records which copies of `worker` are no longer intact in its `files`.
@@ -147,8 +151,13 @@ impl StorageChecker {
         };
         let writers = self.writers.entry(name.to_owned()).or_default();
         writers.remove(&worker);
-        if self.bases.contains(&(worker, name.to_owned())) {
-            return count_occurrence("deletion of a base");
+        let copy = (worker, name.to_owned());
+        let (was_base, was_surplus) = (self.bases.remove(&copy), self.surplus_copies.remove(&copy));
+        if was_base {
+            count_occurrence("deletion of a base");
+            if was_surplus {
+                return;
+            }
         }
         let copies = writers.iter().filter(|other| other.get_party() == worker.get_party());
         let copies = copies.map(|other| (*other, name.to_owned()));
@@ -208,10 +217,26 @@ impl StorageChecker {
             self.verified_copies.remove(&copy);
             return;
         }
-        let known_times = self.verified_copies.entry(copy).or_default();
         for (requester, time) in request_times {
-            let known_time = known_times.entry(requester).or_default();
+            let known_time = self.verified_copies.entry(copy.clone()).or_default().entry(requester).or_default();
             *known_time = time.max(*known_time);
+            self.record_surplus((requester, copy.1.clone()), time);
+        }
+    }
+
+    /// Records `copy` as surplus if its worker may delete it at `time`. The file of a base is removed only later.
+    fn record_surplus(&mut self, copy: (NodeId, String), time: Duration) {
+        let (worker, copy_count) = (copy.0, self.topology.policy.copy_count);
+        let verified = self.verified_copies.iter().filter(|((other, name), request_times)| {
+            (*other != worker && *name == copy.1)
+                && request_times.get(&worker).is_some_and(|request_time| time <= *request_time + VERIFICATION_TIMEOUT)
+        });
+        let zones = Vec::from_iter(verified.map(|((other, _), _)| self.topology.get_zone(*other)));
+        let keeps_zones = self.lost_copies.contains(&copy)
+            || zones.contains(&self.topology.get_zone(worker))
+            || BTreeSet::from_iter(&zones).len() >= copy_count;
+        if zones.len() >= copy_count && keeps_zones {
+            self.surplus_copies.insert(copy);
         }
     }
 
@@ -247,6 +272,18 @@ fn a_lost_copy_does_not_justify_a_deletion() {
     checker.needed_files.insert("segment".to_owned(), Version(1));
     checker.observe_losses(workers[0], &Files::default());
     checker.observe_deletion(workers[1], "segment", Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "which is needed and has 1 other copies")]
+fn the_deletion_of_a_base_needs_a_verification_too() {
+    let topology = Topology { policy: duet_ledger::Policy::new(1), ..Topology::draw() };
+    let mut checker = StorageChecker::new(Arc::new(topology));
+    let workers = [0, 1].map(|index| NodeId::new(PARTIES[0], duet_transport::Role::Worker, index));
+    workers.iter().for_each(|worker| checker.observe_copy(*worker, "shard"));
+    checker.needed_files.insert("shard".to_owned(), Version(1));
+    checker.bases.insert((workers[1], "shard".to_owned()));
+    checker.observe_deletion(workers[1], "shard", Duration::ZERO);
 }
 
 #[test]
