@@ -1,13 +1,15 @@
 //! Seeds: the values with which a new track starts, their bounds, and how much of them training sees.
 
-use crate::linear::{Vector, clip_norm};
+use crate::linear::{Vector, clip_norm, dot};
 use crate::ranking_row::RankedTrack;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track};
 use crate::settings::{Rule, Settings};
 use crate::status::TrackStatus;
 
 /// The most raters that a seed stands for under the ranking rule.
-pub const MAX_SEED_PRIOR: u32 = 1024;
+pub const MAX_SEED_PRIOR: u32 = 16_384;
+/// A prior does not decay, so one that is typical of a large deployment would put every new track above the long tail.
+const MAX_DEFAULT_PRIOR: u32 = 1024;
 /// The largest magnitude of a seed's bias, in standard deviations of a rating.
 const MAX_SEED_BIAS: f32 = 2.0;
 /// The most that rounding each lane adds to the norm of the embedding lanes.
@@ -30,6 +32,13 @@ pub struct Seed {
 }
 
 impl Seed {
+    /// Returns the prior of a track whose rater count is unknown. It is the count for which an export would have the norm of
+    /// `embedding`, but at least the lower of `typical_count` and 1,024.
+    pub fn estimate_prior(embedding: &Vector, typical_count: u32) -> u32 {
+        let squared_norm = dot(embedding, embedding);
+        ((squared_norm * squared_norm) as u32).max(typical_count.min(MAX_DEFAULT_PRIOR))
+    }
+
     /// Returns what the seed adds to its row. The count lanes are zero.
     pub fn encode(&self, settings: &Settings) -> Row {
         let (mut embedding, bias) = (self.embedding, self.bias.clamp(-MAX_SEED_BIAS, MAX_SEED_BIAS));

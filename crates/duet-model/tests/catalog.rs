@@ -161,7 +161,7 @@ proptest! {
 fn a_seed_with_counts_or_large_values_violates_the_limits() {
     for settings in RULES.map(create_settings) {
         for (lane, value, expected) in [
-            (0, 5000, "the norm"),
+            (0, 50_000, "the norm"),
             (DIMENSION, -999, "bias"),
             (65, 1, "no counts"),
             (66, -1, "no counts"),

@@ -16,6 +16,8 @@ use rayon::prelude::*;
 /// Every track at this interval gets a copy, as do the listeners' best tracks.
 const COPY_INTERVAL: usize = 100;
 
+type GetPrior<'a> = dyn Fn(&RankedTrack) -> u32 + 'a;
+
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [training_path, model_directory, listener_count, flags @ ..] = &arguments[..] else {
@@ -38,12 +40,18 @@ fn main() -> Result<()> {
     let best_rows: Vec<u32> = listeners.par_iter().map(|ratings| rank_tracks(&predictor, ratings, 0..0)[0]).collect();
     let sources = Vec::from_iter(best_rows.iter().copied().chain((0..row_count).step_by(COPY_INTERVAL)));
     let sample = row_count + best_rows.len() as u32..row_count + sources.len() as u32;
-    println!("The default prior is {} before its limit.", gram.get_typical_rater_count());
+    let get_priors: [(&str, &GetPrior); _] = [
+        ("1", &|_| 1),
+        ("256", &|_| 256),
+        ("1,024", &|_| 1024),
+        ("default", &|track| Seed::estimate_prior(&track.embedding, gram.get_typical_rater_count())),
+        ("own count", &|track| track.rater_count),
+    ];
     println!(
         "prior     the copy of the best track: median rank, in the top 10    1% of new tracks: share of the top 10"
     );
-    for prior in [Some(1), Some(64), Some(256), Some(gram.get_typical_rater_count()), None] {
-        let copies = sources.iter().map(|&source| seed_copy(settings, &rows[source as usize], prior));
+    for (name, get_prior) in get_priors {
+        let copies = sources.iter().map(|&source| seed_copy(settings, &rows[source as usize], get_prior));
         let predictor = IndexedPredictor::new(settings, &gram, rows.iter().copied().chain(copies));
         let measure_listener = |(index, ratings): (usize, &Vec<Rating>)| {
             let copy = row_count + index as u32;
@@ -55,8 +63,7 @@ fn main() -> Result<()> {
         ranks.sort_unstable();
         let get_percentage = |count: usize| 100.0 * count as f64 / ranks.len() as f64;
         println!(
-            "{:<10}{:>39}{:>14.1}%{:>40.1}%",
-            prior.map_or("own count".into(), |prior| prior.to_string()),
+            "{name:<10}{:>39}{:>14.1}%{:>40.1}%",
             ranks[ranks.len() / 2],
             get_percentage(ranks.partition_point(|&rank| rank <= 10)),
             get_percentage(counts.iter().sum()) / 10.0
@@ -65,9 +72,9 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// Returns a row that is seeded with the embedding of `row`. Without a `prior` it has that row's rater count.
-fn seed_copy(settings: &Settings, row: &Row, prior: Option<u32>) -> Row {
+/// Returns a row that is seeded with the embedding of `row`.
+fn seed_copy(settings: &Settings, row: &Row, get_prior: &GetPrior) -> Row {
     let (track, bias) = (RankedTrack::decode(settings, row), RankedTrack::decode_bias(settings, row));
-    let seed = Seed { embedding: track.embedding, bias, prior: prior.unwrap_or(track.rater_count) };
+    let seed = Seed { embedding: track.embedding, bias, prior: get_prior(&track) };
     TrackStatus::Seeded.attach_to_row(serve_row(&seed.encode(settings)))
 }

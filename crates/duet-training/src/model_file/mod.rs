@@ -207,8 +207,9 @@ impl EmbeddingFile {
         chunks.find_map_first(|chunk| write_chunk(chunk).err()).map_or(Ok(()), Err)
     }
 
-    /// Returns the seed of each track, or `None` if its embedding is zero. Without `rater_counts` it has `default_prior`.
-    pub fn list_seeds(&self, rule: Rule, default_prior: u32) -> Result<Vec<Option<Seed>>> {
+    /// Returns the seed of each track, or `None` if its embedding is zero. Without `rater_counts` its prior is estimated, for a
+    /// deployment in which the track of a typical rating has `typical_count` raters.
+    pub fn list_seeds(&self, rule: Rule, typical_count: u32) -> Result<Vec<Option<Seed>>> {
         let chunk = self.read_chunk(0..self.get_row_count())?;
         let create_seed = |(index, values): (usize, &[f32])| {
             let embedding = std::array::from_fn(|lane| values.get(lane).copied().unwrap_or_default());
@@ -223,7 +224,7 @@ impl EmbeddingFile {
                 "{BIASES} has the value {bias} in row {index}, expected standard deviations of a rating, from \
                  -{MAX_COMPONENT} to {MAX_COMPONENT}"
             );
-            let count = get_value(&chunk.rater_counts).unwrap_or(default_prior as f32);
+            let count = get_value(&chunk.rater_counts).unwrap_or(Seed::estimate_prior(&embedding, typical_count) as f32);
             ensure!(count >= 0.0, "{RATER_COUNTS} has the negative value {count} in row {index}");
             Ok(values.iter().any(|&value| value != 0.0).then_some(Seed { embedding, bias, prior: count as u32 }))
         };

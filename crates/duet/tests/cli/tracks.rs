@@ -112,7 +112,7 @@ async fn bad_input_names_its_cause_and_changes_nothing() {
     for (party, arguments, expected) in [
         (Party::Helper, "add one.npy", "only the leader"),
         (Party::Leader, "add missing.npy", "missing.npy"),
-        (Party::Leader, "add one.npy --prior 1025", "1..=1024"),
+        (Party::Leader, "add one.npy --prior 16385", "1..=16384"),
         (Party::Leader, "add many.npy", "has 1000 unassigned rows; both operators can run `duet catalog grow 2001`"),
         (Party::Leader, "add long.npy", "row 0 has the norm 8, expected at most 4"),
         (Party::Leader, "remove", "--rows"),

@@ -19,15 +19,15 @@ use crate::row_list::parse_selection;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command stops waiting after this time. The update stays agreed.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(180);
-/// The default prior while no version has a Gram matrix. It is the mean rater count of an import that has none.
-const INITIAL_PRIOR: u32 = 200;
+/// Stands for the typical rater count while no version has a Gram matrix. It is the mean rater count of an import that has none.
+const INITIAL_TYPICAL_COUNT: u32 = 200;
 
 #[derive(clap::Args)]
 pub struct AddArguments {
     /// A .npy or .safetensors file with a row for each new track, in the space of `duet model export`. A row of zeros gets no seed
     file: PathBuf,
-    /// Under the ranking rule, the number of raters as which each track ranks [default: the file's rater_counts, or else that of
-    /// a typical rating's track]
+    /// Under the ranking rule, the number of raters as which each track ranks [default: the file's rater_counts, or else an
+    /// estimate from the embedding's norm]
     #[arg(long, value_name = "RATERS", value_parser = clap::value_parser!(u32).range(1..=MAX_SEED_PRIOR.into()))]
     prior: Option<u32>,
 }
@@ -48,8 +48,9 @@ pub async fn add_tracks(config: &ConfigArgument, AddArguments { file: path, prio
     let file = EmbeddingFile::read(&path, u32::MAX)?;
     let changed_parameters = admin.get_catalog_status().await?.parameters;
     let rule = deployment.get_first_parameters().apply_changes(Some(changed_parameters)).learning.rule;
-    let default_prior = admin.get_latest_gram().await?.map_or(INITIAL_PRIOR, |gram| gram.get_typical_rater_count());
-    let mut seeds = file.list_seeds(rule, default_prior).with_context(|| format!("cannot add {}", path.display()))?;
+    let typical_count =
+        admin.get_latest_gram().await?.map_or(INITIAL_TYPICAL_COUNT, |gram| gram.get_typical_rater_count());
+    let mut seeds = file.list_seeds(rule, typical_count).with_context(|| format!("cannot add {}", path.display()))?;
     seeds.iter_mut().flatten().for_each(|seed| seed.prior = prior.unwrap_or(seed.prior));
     let request = CatalogRequest::Add { seeds, input_hash: hash_bytes(&std::fs::read(&path)?) };
     let outcome = admin.update_catalog(&request).await?;
