@@ -27,6 +27,8 @@ pub struct LedgerStatus {
     pub published_version: Option<Version>,
     /// The catalog of that version.
     pub geometry: duet_protocol::Geometry,
+    /// The rows of that version that `duet catalog add` can assign.
+    pub unassigned_row_count: u32,
     /// The number of uploads in the latest published round.
     pub published_upload_count: u32,
     /// The round that takes uploads.

@@ -186,6 +186,7 @@ impl PrimaryState {
                 epoch: chain.get_epoch(),
                 published_version: latest_record.map(|record| record.version),
                 geometry: chain.get_geometry(),
+                unassigned_row_count: chain.get_unassigned_rows().len() as u32,
                 published_upload_count: latest_record.map_or(0, |record| record.list.upload_count),
                 open_round: chain.get_open_round(),
                 open_upload_count: chain.get_open_upload_count(),

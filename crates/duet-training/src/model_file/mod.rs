@@ -224,7 +224,8 @@ impl EmbeddingFile {
                 "{BIASES} has the value {bias} in row {index}, expected standard deviations of a rating, from \
                  -{MAX_COMPONENT} to {MAX_COMPONENT}"
             );
-            let count = get_value(&chunk.rater_counts).unwrap_or(Seed::estimate_prior(&embedding, typical_count) as f32);
+            let count =
+                get_value(&chunk.rater_counts).unwrap_or(Seed::estimate_prior(&embedding, typical_count) as f32);
             ensure!(count >= 0.0, "{RATER_COUNTS} has the negative value {count} in row {index}");
             Ok(values.iter().any(|&value| value != 0.0).then_some(Seed { embedding, bias, prior: count as u32 }))
         };

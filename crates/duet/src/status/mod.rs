@@ -89,7 +89,7 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
     let version = describe_version(ledger.published_version);
     let mut facts = vec![
         ("Published version", format!("{version}, with {published_upload_count} uploads")),
-        ("Catalog", format!("{} rows", ledger.geometry.row_count)),
+        ("Catalog", format!("{} rows, {} unassigned", ledger.geometry.row_count, ledger.unassigned_row_count)),
         ("Open round", format!("{open_round}, with {open_upload_count} of {round_size} uploads")),
         ("Minimum round size", format!("{} uploads", ledger.min_round_size)),
         ("Rounds per epoch", describe_epoch(ledger.rounds_per_epoch, ledger.observed_rounds_per_epoch)),

@@ -71,6 +71,7 @@ async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expire
     write_tracks(path, "new.npy", 100, 1);
     assert_eq!(run("catalog add new.npy").await, format_rows(1000..1100));
     assert_eq!(run("catalog add new.npy").await, format_rows(1000..1100));
+    assert!(run("status").await.contains("2000 rows, 900 unassigned"));
     let mut expected = BTreeSet::from_iter(0..1100);
     // The pages omit a track that has neither a rater nor a seed, so only the seeded ones must all be there.
     let recommended = list_recommended_rows().await;
