@@ -44,7 +44,11 @@ def check_restores_are_exact(record: Record) -> Iterator[str]:
     models = record.leader.models
     for round_index, updates in record.listed_updates.items():
         for rows in (update.row_indices for update in updates if update.is_restore):
-            candidates = [models[version][rows] for version in models if version <= round_index]
+            candidates = [
+                models[version][rows]
+                for version in models
+                if version <= round_index and rows.max() < len(models[version])
+            ]
             if record.report["update_source"] == "rule":
                 current = compute_base_rows(record, round_index, rows)
                 candidates += [rescale_rows(source, current) for source in candidates]

@@ -26,11 +26,16 @@ def check_operators_agree(record: Record) -> Iterator[str]:
 
 
 def check_sums_are_exact(record: Record) -> Iterator[str]:
-    """Version N + 1 is version N plus the listed updates and any noise, modulo 2^32 in every lane."""
+    """Version N + 1 is version N, with zeros for new rows, plus the listed updates and any noise, modulo 2^32."""
     models = record.leader.models
     for round_index, updates in record.listed_updates.items():
         # Additions of int32 arrays wrap.
         expected = models[round_index] + record.leader.noise.get(round_index, np.int32(0))
+        added_row_count = len(models[round_index + 1]) - len(expected)
+        if added_row_count < 0:
+            yield f"version {round_index + 1} has {-added_row_count} fewer rows than its predecessor"
+            continue
+        expected = np.pad(expected, ((0, added_row_count), (0, 0)))
         for update in updates:
             expected[update.row_indices] += update.values
         wrong_rows = np.flatnonzero((expected != models[round_index + 1]).any(axis=1))
