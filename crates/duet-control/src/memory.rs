@@ -3,6 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_dpf::ROW_BYTES;
 use duet_model::{Entry, Rule};
 use duet_protocol::{PLANE_COUNT, Parameters};
 
@@ -18,6 +19,11 @@ const BYTES_PER_ROW: u64 = 500;
 /// With every row at 32 bits: two serving tables, four accumulators of 315 bytes a row (two rounds, a widened pass and a
 /// replicated one), their layouts, and the totals that the other operator has yet to read.
 const BYTES_PER_WIDE_ROW: u64 = 2000;
+/// The exact shards that a worker builds, loads and passes on at once. Their size follows the catalog and not the range, so
+/// only the memory of a single range includes them.
+const BUFFERED_SHARD_COUNT: u64 = 24;
+/// [`BASE_BYTES`] includes those of shards with this many rows.
+const BASE_SHARD_ROWS: u64 = 8192;
 /// All planes of one index, for each row of the catalog.
 const INDEX_BYTES_PER_ROW: u64 = 60;
 /// The builder of an index has an entry for each row of the catalog, and later their pages in the same memory.
@@ -71,7 +77,9 @@ pub fn compute_required_bytes(parameters: &Parameters, rule: Rule, range_count: 
     let row_bytes = if has_wide_rows { BYTES_PER_WIDE_ROW } else { BYTES_PER_ROW };
     let index_bytes =
         if rule == Rule::Ranking { compute_index_bytes(geometry.row_count.into(), range_rows, range_count) } else { 0 };
-    BASE_BYTES + row_bytes * range_rows + index_bytes
+    let shard_rows = if range_count > 1 { geometry.get_shard_rows(0).len() as u64 } else { 0 };
+    let shard_bytes = BUFFERED_SHARD_COUNT * shard_rows.saturating_sub(BASE_SHARD_ROWS) * ROW_BYTES as u64;
+    BASE_BYTES + row_bytes * range_rows + index_bytes + shard_bytes
 }
 
 /// Any worker may have to build an index. Beside the entries and the planes that it serves, it then holds in turn the rest

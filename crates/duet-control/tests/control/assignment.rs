@@ -97,13 +97,30 @@ fn thirty_million_rows_fit_workers_of_6_gib_under_every_rule() {
     }
 }
 
+/// `journal/range-assignment.md` has the runs.
+#[test]
+fn the_requirement_covers_the_measured_peaks() {
+    for (catalog_rows, rule, range_count, peak_mib) in [
+        (10_000_000, Rule::BuiltIn, 2, 2687),
+        (20_000_000, Rule::BuiltIn, 4, 3148),
+        (10_000_000, Rule::Ranking, 3, 2066),
+    ] {
+        let mut parameters = Parameters::new(catalog_rows, 2, 200);
+        parameters.options.section_rows = Some(1 << 19);
+        assert!(
+            compute_required_bytes(&parameters, rule, range_count) >= peak_mib * MIB,
+            "catalog_rows={catalog_rows}"
+        );
+    }
+}
+
 #[test]
 fn too_few_workers_refuse_uploads_and_name_both_figures() {
     let mut harness = create_harness(Rule::BuiltIn, 1);
     let commands = add_workers(&mut harness, 0..2, 6 * GIB);
     assert!(list_recipients(&commands, |command| matches!(command, WorkerCommand::RequireMemory(_))).is_empty());
     let (_, reason) = harness.scheduler.get_status().unwrap().refusal.clone().unwrap();
-    for expected in ["at least 7754 MiB", "in 2 ranges", "the smallest has 6144 MiB", "start 1 more"] {
+    for expected in ["at least 8111 MiB", "in 2 ranges", "the smallest has 6144 MiB", "start 1 more"] {
         assert!(reason.contains(expected), "{reason}");
     }
     add_workers(&mut harness, [2], 6 * GIB);

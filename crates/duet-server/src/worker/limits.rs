@@ -127,9 +127,9 @@ mod tests {
         let compute_spare_mib = |memory_mib| {
             compute_spare_bytes(&create_resources(memory_mib * MIB, 1024), &parameters).map(|bytes| bytes / MIB)
         };
-        assert_eq!([948, 1447, 1448, 3000].map(|memory_mib| compute_spare_mib(memory_mib).unwrap()), [0, 499, 0, 552]);
-        let message = compute_spare_mib(947).unwrap_err().to_string();
-        assert!(message.contains("at least 948 MiB of memory for catalog_rows=8388608 in 8 ranges"), "{message}");
+        assert_eq!([999, 1498, 1499, 3051].map(|memory_mib| compute_spare_mib(memory_mib).unwrap()), [0, 499, 0, 552]);
+        let message = compute_spare_mib(998).unwrap_err().to_string();
+        assert!(message.contains("at least 999 MiB of memory for catalog_rows=8388608 in 8 ranges"), "{message}");
     }
 
     #[test]
