@@ -24,6 +24,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The accumulator bytes that a worker has requested and not yet added. More would only queue in memory, or in the network
 /// ahead of the calls that keep sessions alive.
 const READ_BUDGET_BYTES: usize = 12 << 20;
+/// The budget admits this many calls of any size. One shard of a large catalog would otherwise take all of it.
+const MIN_CONCURRENT_CALLS: usize = 8;
 
 pub(super) struct AccumulatorReader {
     network: Arc<Network>,
@@ -74,7 +76,7 @@ impl AccumulatorReader {
 
     async fn send_reads(self: Arc<Self>, worker: WorkerId) {
         while let Some(mut reads) = self.take_reads(worker) {
-            let size_bytes = READ_BUDGET_BYTES.min(reads.iter().map(|read| read.size_bytes).sum());
+            let size_bytes = reads.iter().map(|read| read.size_bytes).sum();
             let request = ReadAccumulators { reads: reads.iter().map(|read| read.request.clone()).collect() };
             let result = tokio::select! {
                 biased;
@@ -95,7 +97,8 @@ impl AccumulatorReader {
         request: ReadAccumulators,
         size_bytes: usize,
     ) -> anyhow::Result<Vec<Result<PartialSum, SumError>>> {
-        let permit = Arc::new(self.budget.clone().acquire_many_owned(size_bytes as u32).await?);
+        let permit_count = size_bytes.min(READ_BUDGET_BYTES / MIN_CONCURRENT_CALLS);
+        let permit = Arc::new(self.budget.clone().acquire_many_owned(permit_count as u32).await?);
         let mut sums = self.network.read_from_worker(worker, request, SUM_TIMEOUT, |_| size_bytes).await?;
         for sum in sums.iter_mut().flatten() {
             let totals = std::mem::take(&mut sum.totals);
