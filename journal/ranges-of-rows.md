@@ -45,3 +45,23 @@ Only sections were built. The first column is by design, not measured. It fails 
 
 **The question.** One machine cannot hold two operators at 30,000,000 rows. Do workers with 4 cores and 6 GiB take that catalog through whole rounds, stay within their memory, and lose only one range's share with a worker?
 The smallest cluster that shows it has 18 workers for each operator in 5 ranges. Rounds of 15,000 give each worker about the load that it has among 56.
+
+Zen 5 hyperthreads on shared hosts, 70 ms between the operators, the ranking rule, `fleet-30m.toml` with 1,500 sessions in progress, commit `030ee609`. One run, and `duet check` passed. Every worker was combined.
+
+| Round | Updates a second | Seal to publication, s | Fetch p99, s | Upload p99, s |
+|---|---|---|---|---|
+| 0, with 16 bits | 166 | 36.6 | 24 | 12 |
+| 1, with 16 bits | 151 | 43.9 | 33 | 11 |
+| 2 | 232 | 11.7 | 24 | 7.1 |
+| 3, with a worker of the leader killed at its start | 224 | 18.2 | 15 | 17 |
+
+- The load was a closed loop above the capacity, so the p99 values include the waits of refused phones.
+- Round 2 had 1.61 updates a second for each core of a worker. Evaluation took 154 ms of a core for each upload in each operator, which is 5.1 ms for a million rows, and the scans 40 ms.
+- The ranges with 3 workers were the limit, because 57 sections and 18 workers do not divide evenly. The helper's workers waited for input for 13% of the time.
+- The largest worker took 4.4 GiB, and the fullest disk 3.5 GB. A phone sent 273 KB.
+- Sending the segment to 4 other ranges took 777 KB for each update inside each operator. Reading the accumulators took 980 KB, in a period that was mostly the publication of a round with 16 bits.
+- No worker changed its range when one was killed.
+
+**Why the first publications took 40 s.** A shard has 65,536 rows, so its totals at 16 bits have 9.4 MB, and a worker's budget for reads was 12 MiB. It read one accumulator at a time, each behind the
+queues of two busy workers. The budget now admits 8 calls of any size, which changes nothing up to 2,000,000 rows. In a second run on the same machines, round 0 was published in 17 s instead of 36.6.
+That run also had a new pacing of fetches, and took 97 s to fill the round instead of 90.
