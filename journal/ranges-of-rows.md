@@ -46,7 +46,7 @@ Only sections were built. The first column is by design, not measured. It fails 
 **The question.** One machine cannot hold two operators at 30,000,000 rows. Do workers with 4 cores and 6 GiB take that catalog through whole rounds, stay within their memory, and lose only one range's share with a worker?
 The smallest cluster that shows it has 18 workers for each operator in 5 ranges. Rounds of 15,000 give each worker about the load that it has among 56.
 
-Zen 5 hyperthreads on shared hosts, 70 ms between the operators, the ranking rule, `fleet-30m.toml` with 1,500 sessions in progress, commit `030ee609`. One run, and `duet check` passed. Every worker was combined.
+Zen 5 hyperthreads on shared hosts, 70 ms between the operators, the ranking rule, sections of 524,288 rows, `fleet-30m.toml` with 1,500 sessions in progress, commit `030ee609`. One run, and `duet check` passed. Every worker was combined.
 
 | Round | Updates a second | Seal to publication, s | Fetch p99, s | Upload p99, s |
 |---|---|---|---|---|
