@@ -37,7 +37,7 @@ which also lets a worker tell an older request from a newer or a foreign one. A 
 
 ## The pause: a miss
 
-The target was 10 s at 2,000,000 rows. `benchmarks/scenarios/growth-2m.toml` ran six times on an idle machine with 32 threads of Zen 3, which both operators' 8 workers and the phones saturate.
+The target was 10 s at 2,000,000 rows. `benchmarks/scenarios/growth-2m.toml` ran six times on an idle machine with 32 threads of Zen 3, which both operators' 8 workers and the phones share.
 It was a release build without link-time optimization, from before shards were stored as deltas. Every run passed all checks and cordoned no worker.
 
 | Growth | No delay between the operators | 70 ms |
