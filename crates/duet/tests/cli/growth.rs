@@ -88,6 +88,11 @@ async fn a_growth_needs_both_operators_and_keeps_uploads_models_and_the_audit() 
     wait_until_loaded(&cluster, Version(2)).await;
     assert!(download_model(&cluster, Version(2)).await == [&earlier_rows[..], &[[0; LANE_COUNT]; 3000]].concat());
     assert!(download_model(&cluster, Version(1)).await == earlier_rows);
+    wait_until("the upload is refused for its geometry", async || {
+        let result = phones.connection.send_upload(&worker, listed_phone.get_token().unwrap(), &request).await;
+        result.unwrap_err().get_code() == Some(ErrorCode::CatalogGrown)
+    })
+    .await;
     assert_eq!(listed_phone.flush_outbox().await.unwrap().unwrap().get_round(), Round(0));
     assert_eq!(late_phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
     assert!(run(Party::Helper, "status").await.contains("5000 rows"));
