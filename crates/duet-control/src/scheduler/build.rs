@@ -207,10 +207,15 @@ impl Build {
         let idle_workers = membership.list_active_ids().into_iter().filter(|id| !holders.contains(id));
         let slot_count = shard_count.div_ceil(directory.members.len().max(1) as u32);
         let mut free_slots = BTreeMap::from_iter(idle_workers.map(|id| (id, slot_count)));
+        // A build that is late may have waited for the other operator, so only other work predicts a late build.
+        let late_workers = membership.leases.list_late_workers(now, |work| work != Work::Build);
         let retry_delay = if self.is_disputed() { DISAGREEMENT_RETRY_DELAY } else { RETRY_DELAY };
         for &index in pending_shards {
             let workers = running.get(&index).map_or(&[][..], Vec::as_slice);
-            let is_late = count_late_workers(&expired, workers, 1) == workers.len() && !waiting_shards.contains(&index);
+            let is_expired = count_late_workers(&expired, workers, 1) == workers.len();
+            let is_late =
+                (is_expired || workers.iter().all(|id| late_workers.contains(id))) && !waiting_shards.contains(&index);
+            let may_repeat = |id: &WorkerId| free_slots.contains_key(id) && (is_expired || !late_workers.contains(id));
             let (attempt, due_time) =
                 self.attempts.get(&index).map_or((0, now), |&(count, time)| (count, time + retry_delay));
             if now < due_time || !workers.is_empty() && (!is_late || free_slots.is_empty()) {
@@ -219,8 +224,7 @@ impl Build {
             let attempts = (attempt..).take(directory.members.len());
             let mut owners =
                 attempts.filter_map(|attempt| Some((attempt, directory.get_shard_owner(index, attempt)?.id)));
-            let Some((attempt, owner)) = owners.find(|(_, id)| workers.is_empty() || free_slots.contains_key(id))
-            else {
+            let Some((attempt, owner)) = owners.find(|(_, id)| workers.is_empty() || may_repeat(id)) else {
                 continue;
             };
             free_slots.entry(owner).and_modify(|count| *count -= 1);

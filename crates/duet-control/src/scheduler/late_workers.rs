@@ -60,7 +60,7 @@ impl Scheduler {
     }
 
     /// Either end can be the cause of a slow transfer. It is awaited from a worker that has at least twice as many slow
-    /// counterparts as most of those have.
+    /// counterparts as most of those have, and stays awaited from it when the shorter of those transfers have ended.
     fn enforce_transfer_leases(&mut self, now: Duration, chain: &Chain) {
         let (membership, slow_sources) = (&mut self.membership, &mut self.late_workers.slow_sources);
         // A read of an accumulator waits for the end of its pass.
@@ -77,8 +77,13 @@ impl Scheduler {
         let is_cause = |others: &BTreeSet<_>| {
             2 * others.iter().filter(|other| 2 * counterparts[*other].len() <= others.len()).count() > others.len()
         };
-        let holders = counterparts.iter().filter(|(_, others)| is_cause(others)).map(|(id, _)| *id);
-        membership.leases.set_holders(now, Work::Transfer, &holders.collect());
+        let was_cause = |id: &WorkerId| membership.leases.is_holder(Work::Transfer, *id);
+        let remains_cause = |id, others: &BTreeSet<_>| {
+            was_cause(id) && !others.iter().any(|other| was_cause(other) || is_cause(&counterparts[other]))
+        };
+        let holders = counterparts.iter().filter(|(id, others)| is_cause(others) || remains_cause(id, others));
+        let holders = holders.map(|(id, _)| *id).collect();
+        membership.leases.set_holders(now, Work::Transfer, &holders);
         let expired = membership.leases.list_expired(now, Work::Transfer, |id, wait| {
             let rate = membership.leases.find_peer_rate(now, Work::Transfer, id);
             let read_duration = rate.map(|(rate, _)| Duration::from_millis(1000 * READ_BYTES / rate.max(1)));

@@ -19,6 +19,8 @@ const RATE_FACTOR: f64 = 5.0;
 const RATE_WINDOW: Duration = Duration::from_secs(4);
 /// A peer's unfinished wait counts as at most this or the longest finished one, so a limit exists even if most never finish.
 const MAX_UNFINISHED_WAIT: Duration = Duration::from_secs(10);
+/// A worker that has missed a lease is expected to miss its next ones for this long.
+const MISS_MEMORY: Duration = Duration::from_secs(15);
 
 /// The kinds of work that have leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +44,7 @@ pub enum Work {
 pub(super) struct Expiry {
     work: Work,
     pub(super) holder: WorkerId,
+    time: Duration,
     wait: Duration,
     time_limit: Duration,
 }
@@ -61,6 +64,8 @@ struct Record {
     waits: [Option<Duration>; 2],
     /// Its peak rate in units a second, at most twice the latest one, and when that was measured.
     rate: Option<(u64, Duration)>,
+    /// When it last missed this lease.
+    miss_time: Option<Duration>,
 }
 
 struct Lease {
@@ -84,6 +89,11 @@ impl Leases {
     /// Returns whether `work` is awaited from any worker.
     pub(super) fn is_awaited(&self, work: Work) -> bool {
         self.records.get(&work).is_some_and(|records| records.values().any(|record| record.lease.is_some()))
+    }
+
+    /// Returns whether `work` is awaited from the worker `id`.
+    pub(super) fn is_holder(&self, work: Work, id: WorkerId) -> bool {
+        self.records.get(&work).and_then(|records| records.get(&id)).is_some_and(|record| record.lease.is_some())
     }
 
     /// Renews the lease of the worker `id`, which has finished a step of `work`.
@@ -153,18 +163,19 @@ impl Leases {
             let median = peers.nth(peers.clone().count().saturating_sub(1) / 2).map(|(wait, _)| *wait);
             let time_limit = lease.missed_limit.unwrap_or_else(|| WAIT_FACTOR * estimate_wait(id, median) + SLACK);
             (get_wait(lease) >= time_limit)
-                .then_some((id, Expiry { work, holder: id, wait: get_wait(lease), time_limit }))
+                .then_some((id, Expiry { work, holder: id, time: now, wait: get_wait(lease), time_limit }))
         };
         leases.filter_map(find_expiry).collect()
     }
 
     /// Records that the work of an expired lease has moved or is repeated, and returns whether that is new.
     /// The earlier rounds' waits are forgotten, because the repetition shows whether they are still typical.
-    pub(super) fn record_miss(&mut self, Expiry { work, holder, time_limit, .. }: Expiry) -> bool {
+    pub(super) fn record_miss(&mut self, Expiry { work, holder, time, time_limit, .. }: Expiry) -> bool {
         let records = self.records.entry(work).or_default();
         let lease = records.get_mut(&holder).and_then(|record| record.lease.as_mut());
         let is_new = lease.is_some_and(|lease| lease.missed_limit.replace(time_limit).is_none());
         records.values_mut().filter(|_| is_new).for_each(|record| record.waits[1] = None);
+        records.entry(holder).and_modify(|record| record.miss_time = Some(time));
         self.misses.extend(is_new.then_some((holder, work)));
         is_new
     }
@@ -172,6 +183,13 @@ impl Leases {
     /// Does the same for those of the `expired` leases that `workers` hold.
     pub(super) fn record_misses(&mut self, expired: &BTreeMap<WorkerId, Expiry>, workers: &[WorkerId]) {
         workers.iter().filter_map(|id| expired.get(id)).for_each(|expiry| _ = self.record_miss(*expiry));
+    }
+
+    /// Returns the workers that have recently missed a lease of work that satisfies `filter`.
+    pub(super) fn list_late_workers(&self, now: Duration, filter: impl Fn(Work) -> bool) -> BTreeSet<WorkerId> {
+        let records = self.records.iter().filter(|(work, _)| filter(**work)).flat_map(|(_, records)| records);
+        let is_late = |record: &Record| record.miss_time.is_some_and(|time| now < time + MISS_MEMORY);
+        records.filter(|(_, record)| is_late(record)).map(|(id, _)| *id).collect()
     }
 
     /// Ends every lease of the worker `id`.

@@ -229,6 +229,7 @@ impl Passes {
     }
 
     /// Starts each part on as many workers as could decide it. One whose lease has expired is joined by an idle worker.
+    /// A worker that has recently been late gets a part only if no other could decide it.
     pub(super) fn assign_parts(&mut self, now: Duration, membership: &mut Membership, copy_count: usize) {
         let active_count = membership.list_active().count();
         let parts = self.passes.iter().flat_map(|work| &work.parts);
@@ -237,10 +238,9 @@ impl Passes {
         let pass_duration = membership.create_duration_estimator()(UPDATE_BATCH_SIZE);
         let expired =
             membership.leases.list_expired(now, Work::Part, |_, wait| pass_duration.max(wait.unwrap_or_default()));
+        let late_workers = membership.leases.list_late_workers(now, |_| true);
         for work in self.passes.iter_mut().filter(|_| active_count > 0) {
             let range = work.pass.range;
-            let evaluators = membership.list_active().filter(|worker| worker.role.evaluates_uploads());
-            let has_spare_evaluator = evaluators.filter(|worker| worker.range == range).count() > 1;
             // An operator that has lost all workers but one must wait for another, as it must for a second copy.
             let voter_count = if work.pass.kind == PassKind::Replicated { active_count.max(copy_count) } else { 1 };
             for part in &mut work.parts {
@@ -249,12 +249,22 @@ impl Passes {
                 let timely_count =
                     part.running_workers.len() - count_late_workers(&expired, &part.running_workers, missing_count);
                 for _ in (timely_count..missing_count).filter(|_| now >= part.next_attempt_time) {
-                    let workers = list_candidates(range, part.first_worker, membership);
+                    let mut workers = list_candidates(range, part.first_worker, membership);
+                    let has_result = |id: &WorkerId| part.vote.list_results().iter().any(|(voter, _)| voter == id);
+                    let is_new = |id: &WorkerId| !has_result(id) && !part.running_workers.contains(id);
+                    if workers.iter().any(|id| is_new(id) && !late_workers.contains(id)) {
+                        workers.retain(|id| !late_workers.contains(id));
+                    }
+                    let is_evaluator = |id: &WorkerId| membership.workers[id].role.evaluates_uploads();
+                    let has_spare_evaluator = workers
+                        .iter()
+                        .any(|id| is_new(id) && is_evaluator(id) && membership.workers[id].range == range);
                     let worker = workers[part.attempt_count % workers.len()];
                     part.attempt_count += 1;
                     let is_repetition = part.running_workers.len() >= missing_count;
                     let is_idle = !busy_workers.contains(&worker)
-                        && (!has_spare_evaluator || membership.workers[&worker].role.evaluates_uploads());
+                        && !has_result(&worker)
+                        && (!has_spare_evaluator || is_evaluator(&worker));
                     if part.running_workers.contains(&worker) || is_repetition && !is_idle {
                         continue;
                     }

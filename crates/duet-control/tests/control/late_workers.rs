@@ -73,6 +73,27 @@ fn slow_transfers_cordon_only_the_workers_that_they_have_in_common() {
 }
 
 #[test]
+fn a_slow_source_loses_its_accumulator_although_all_but_one_of_its_readers_have_finished() {
+    for (first_reader_count, expected_count) in [(2, 1), (1, 0)] {
+        let mut harness = Harness::new(1);
+        harness.add_holder(0, &[0]);
+        (1..WORKER_COUNT).for_each(|number| _ = harness.add_holder(number, &[]));
+        harness.run_for(SETTLING_MS);
+        let source = create_registration(0).session.worker;
+        let transfer = Transfer { source, byte_count: 0, bytes_per_second: None, is_slow: true };
+        (1..=first_reader_count)
+            .for_each(|reader| harness.report_events(reader, vec![Event::Transfers(vec![transfer])]));
+        assert!(list_assignments(&harness.run_for(REPORT_INTERVAL_MS)).is_empty());
+        harness.report_events(2, vec![Event::Transfers(Vec::new())]);
+        assert_eq!(
+            list_assignments(&harness.run_for(SETTLING_MS)).len(),
+            expected_count,
+            "{first_reader_count} readers"
+        );
+    }
+}
+
+#[test]
 fn a_slow_source_loses_only_its_accumulator_until_another_transfer_shows_a_higher_rate() {
     let mut harness = Harness::new(1);
     harness.add_holder(0, &[0]);
