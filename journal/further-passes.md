@@ -70,3 +70,24 @@ on 132 cores, so the build was not optimized.
 
 Jobs that start in a gap had a niceness of 4, so other programs could starve them. They now have 0, and only the gate makes them yield. The effect on the latency of requests has not been measured again;
 [publication.md](publication.md) has an earlier comparison, in which a niceness of 0 raised the upload p99 from 0.44 to 0.66 s.
+
+## One further pass
+
+When every popular row was new, the widened pass had 16 bits, took 14 s, and was followed by a replicated pass of 23 s for the counts. A widened pass now always has 32 bits.
+
+Choosing 16 bits for each row from its activity lane would keep that gain, but the total has only 16 bits of that lane: a third of 200,000 phones reads as 1,131. Opening that lane before the seal was rejected, because the
+difference to the final total is a small sum.
+
+| µs for each key, one hyperthread of a busy Zen 5, 2,000,000 rows, two runs | |
+|---|---|
+| Decoding its coded words | 210 and 306 |
+| The kernel at 32 bits for 1 row | 97 and 101 |
+| For 1,200, which is a hit and a round's corrected rows | 212 and 241 |
+| For 20,000 | 808 and 935 |
+| For 140,000, which is every popular row | 3,160 and 4,120 |
+
+On 33 Zen 4 workers, a pass over 32 rows took most workers 2.3 to 3.9 s and the slowest 4.4 to 5.3 s, beside the next round. It is limited by processor time, of which it gets two thirds.
+Keeping the decoded keys would save about two thirds of that, but takes 2 GB on each worker in every round. Keeping only the opened roots saves about a quarter. Neither was built.
+
+**The bound on a wrong row** failed whenever over 16,384 rows were far beyond 8 bits, of which a full round after an empty first one was only one case. Giving more rounds 16 bits would have fixed only that case.
+Repeating every passed row near its limit in any round with a further pass would add about 20,000 rows to a single hit's. So only a shard that has a row beyond correction repeats its own.

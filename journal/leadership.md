@@ -81,3 +81,13 @@ failure, and a median of the coordinators needs three of them. So the check-in c
 with the median of all clocks that it hears, and the worker takes the median of the answers. With one helper worker and one helper
 coordinator 30 days ahead, `scenarios/example.toml` passes, and both nodes log their skew. The other operator's clocks are not
 trusted. Certificates are still judged by each machine's own clock, because they are needed before any check-in.
+
+## Three handovers too many
+
+| Fault | Cause | Change |
+|---|---|---|
+| Each coordinator drops the large packets of other workers, and the leadership moves back and forth. | Check-ins were padded only while a worker lacked a session, so a handover changed the measurement. | They stay padded for each coordinator until it answers one. |
+| A busy primary hands over while workers still register. | Only check-ins counted. | Each worker's first registration restarts the wait. A worker that registers repeatedly does not. |
+| A second handover ends a slow registration. | It waited 2 s. | It waits for the timeout of a registration, which replaces the doubling. |
+
+Replacing all impairments by "a primary with work and no progress steps down" was not tried. It names no successor, and the promise of 10 s leaves time for one guess only.
