@@ -56,6 +56,8 @@ Most of these were found with a queueing model in virtual time, which is now the
 
 ## Limits
 
+[pace-of-answers.md](pace-of-answers.md) continues the first two.
+
 - A burst at a new cluster on a long link is still refused while the limits grow, and those phones get windows for 25 sessions a second. With 1,500 at one worker, the slowest fetch took 48 s.
 - Phones that all train for 5 s between their fetch and their upload make the queue of uploads oscillate, up to 17 s in the model. The bottleneck stays busy.
 - A worker has one role. With 8 workers the best split was 2.3 serving ones, and 2 or 3 left the other role a third idle.

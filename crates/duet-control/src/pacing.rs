@@ -139,7 +139,8 @@ mod tests {
             let refuse_fetch = |index: u32| pacer.refuse_fetch(SECOND * index / 2500 * 30, fetch_interval);
             let window = (0..2500).map(refuse_fetch).last().unwrap();
             assert_eq!(window, Window { start_seconds: expected_seconds / 2, width_seconds: expected_seconds + 1 });
-            assert_eq!(pacer.refuse_fetch(200 * SECOND, fetch_interval), Window { start_seconds: 0, width_seconds: 1 });
+            let end_time = (30 + expected_seconds + 1) * SECOND;
+            assert_eq!(pacer.refuse_fetch(end_time, fetch_interval), Window { start_seconds: 0, width_seconds: 1 });
         }
     }
 

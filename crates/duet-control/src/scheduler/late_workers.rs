@@ -13,13 +13,18 @@ use crate::{Fault, TIMING, Transfer, WorkerId};
 
 /// The size of a large read, whose bytes count only at its end.
 const READ_BYTES: u64 = 1 << 20;
+/// Reads of an accumulator from its next worker have a fraction of [`SLACK`] to end, which those from the first one exceeded.
+const REPEATED_READ_TIME: Duration = SLACK.checked_div(8).unwrap().saturating_mul(5);
+/// Fewer bytes are quick on a slow link too.
+const MIN_REPEATED_READ_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct LateWorkers {
     /// The workers for whose slow transfers each worker waited at its last report.
     slow_sources: BTreeMap<WorkerId, Vec<WorkerId>>,
-    /// When each worker lost its accumulator for slow transfers that no recent rate could be compared with.
-    move_times: BTreeMap<WorkerId, Duration>,
+    /// When each worker lost its accumulator for slow transfers that no recent rate could be compared with, and the bytes
+    /// that the others have exchanged since. Those are `None` if the others were still waiting after [`REPEATED_READ_TIME`].
+    moves: BTreeMap<WorkerId, (Duration, Option<u64>)>,
     /// The latest version for which each worker has missed a lease.
     delayed_versions: BTreeMap<WorkerId, Version>,
 }
@@ -33,6 +38,8 @@ impl Scheduler {
             for id in [reader, source] {
                 self.membership.leases.record_progress(now, Work::Transfer, id, byte_count, bytes_per_second);
             }
+            let moves = self.late_workers.moves.iter_mut().filter(|(id, _)| ![reader, source].contains(id));
+            moves.filter_map(|(_, (_, sum))| sum.as_mut()).for_each(|sum| *sum += byte_count);
         }
         let slow_sources = transfers.iter().filter(|transfer| transfer.is_slow).map(|transfer| transfer.source);
         self.late_workers.slow_sources.insert(reader, slow_sources.collect());
@@ -96,17 +103,23 @@ impl Scheduler {
                 let evaluation = &mut self.aggregation.evaluation;
                 let has_moved =
                     evaluation.move_accumulator(now, chain, (expiry, repetition_duration), &mut self.membership);
-                self.late_workers.move_times.extend(has_moved.then_some((id, now)));
+                self.late_workers.moves.extend(has_moved.then_some((id, (now, Some(0)))));
             } else if expiry.exceeds_limit(0, repetition_duration) {
                 self.membership.leases.record_miss(expiry);
                 self.health.record_missed_lease(now, id);
             }
         }
         // If the reads from the accumulator's next worker are not slow, the first worker was the cause.
-        self.late_workers.move_times.retain(|id, time| {
+        self.late_workers.moves.retain(|id, (time, byte_count)| {
+            let is_waiting =
+                |(other, sources): (&WorkerId, &BTreeSet<_>)| other != id && sources.iter().any(|source| source != id);
+            byte_count.take_if(|_| {
+                now >= *time + REPEATED_READ_TIME && (is_pass_running || counterparts.iter().any(is_waiting))
+            });
             let (rate, is_recent) = self.membership.leases.find_peer_rate(now, Work::Transfer, *id).unwrap_or_default();
-            let is_confirmed =
-                is_recent && rate as f64 * (TIMING.report_interval / 2).as_secs_f64() > READ_BYTES as f64;
+            let is_confirmed = is_recent
+                && rate as f64 * (TIMING.report_interval / 2).as_secs_f64() > READ_BYTES as f64
+                || now >= *time + SLACK && *byte_count >= Some(MIN_REPEATED_READ_BYTES);
             if is_confirmed {
                 self.health.record_missed_lease(now, *id);
             }

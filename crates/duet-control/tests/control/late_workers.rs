@@ -1,7 +1,8 @@
 //! Which transfers and loads cordon a worker.
 
+use duet_control::aggregation::AggregationEvent;
 use duet_control::{Event, Fault, Registration, Transfer};
-use duet_protocol::Version;
+use duet_protocol::{Round, Version};
 
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_assignments};
 
@@ -90,6 +91,30 @@ fn a_slow_source_loses_its_accumulator_although_all_but_one_of_its_readers_have_
             expected_count,
             "{first_reader_count} readers"
         );
+    }
+}
+
+#[test]
+fn reads_that_are_too_small_for_a_rate_cordon_the_first_source_unless_they_are_slow_too() {
+    for (byte_count, is_slow, expected) in [(100_000, false, &[0][..]), (100_000, true, &[]), (1000, false, &[])] {
+        let mut harness = Harness::new(1);
+        harness.add_holder(0, &[0]);
+        (1..WORKER_COUNT).for_each(|number| _ = harness.add_holder(number, &[]));
+        harness.run_for(SETTLING_MS);
+        let report_read = |harness: &mut Harness, reader, source, byte_count, is_slow| {
+            let source = create_registration(source).session.worker;
+            let transfer = Transfer { source, byte_count, bytes_per_second: None, is_slow };
+            harness.report_events(reader, vec![Event::Transfers(vec![transfer])]);
+        };
+        (1..WORKER_COUNT).for_each(|reader| report_read(&mut harness, reader, 0, 0, true));
+        let assignment = (0..100).find_map(|_| list_assignments(&harness.run_for(100)).pop());
+        let (evaluator, index) = assignment.expect("the accumulator moves");
+        harness.report_event(evaluator, AggregationEvent::Evaluated(Round(0), index));
+        (3..WORKER_COUNT).for_each(|reader| harness.report_events(reader, vec![Event::Transfers(Vec::new())]));
+        report_read(&mut harness, 1, 2, byte_count, is_slow);
+        report_read(&mut harness, 2, 1, 0, false);
+        harness.run_for(2500);
+        assert_eq!(list_cordoned(&harness), expected, "byte_count={byte_count} is_slow={is_slow}");
     }
 }
 
