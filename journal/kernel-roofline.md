@@ -49,9 +49,25 @@ Of the pass with the check, the checked leaves take 13%, the buckets of the acti
 | Collect 1,024 checked leaves over many chunks, then expand them and sum them in two separate loops. Derive the signs by shifts in place of a table. | 1 to 2% of a pass with ranking widths; 14% with every row checked |
 | Put the nodes' states on a huge page | 1 to 2% with the range check, and nothing without |
 | Prefetch three pairs of words at a leaf of 16 bits, and copy a step's pointers to local variables | 1 to 2%, also with AVX2. With Gaussian widths a chunk had 1,198 pairs to prefetch in 1,092 steps. |
-| [Sections](sections.md) of 524,288 rows | 2% of a pass; a scan loses 2 to 4% |
 | Keys of different base versions share a vector, which repeats only the range check | 5 to 6% for 19, 3, 3 and 3 keys of four versions; nothing for one version |
 | Solve for the payloads one byte plane at a time | 15% of key generation |
+
+## Together, on Zen 3
+
+`duet bench --rows 2000000 --threads 32`, on an idle machine with AVX2, before (`98ca1f45`) and after these changes (`a0fd96b5`), alternately. The later commit had [sections](sections.md) of 2^19 rows, which cost a pass 4% there.
+Cells are nanoseconds for each key and row, in the order of the runs. The virtual CPUs waited less for their host in each run, and only the last pair hardly waited, so **only the gains with every row checked and in key generation are clear**.
+
+| | Before | After |
+|---|---|---|
+| The mix | 18.9, 18.6, 15.1 | 17.7, 16.3, 15.1 |
+| The same without limits | 16.8, 14.5, 13.0 | 14.2, 13.0, 12.3 |
+| The same with every row checked | 77.6, 71.1, 63.0 | 72.6, 64.7, 52.6 |
+| Every row at 4 bits | 14.3, 11.9, 10.0 | 12.3, 11.2, 10.6 |
+| A further pass | 0.91, 0.90, 0.76 | 1.03, 0.94, 0.97 |
+| Fetch | 3.85, 3.93, 3.08 | 3.98, 3.50, 3.40 |
+| Key generation, ms | 12.1, 9.6, 9.3 | 8.9, 8.8, 8.6 |
+
+An AES block took 0.81 ns, so the mix without limits is at 2.4 times its rounds. With AVX2 and both hyperthreads busy, the other operations and the caches matter more than on Zen 5, and that was not profiled.
 
 ## What failed
 
@@ -73,6 +89,7 @@ We also expected the decoding of coded words to matter. With GFNI all work that 
 ## The differential-privacy mode
 
 It checks every row, so a row needs 18 blocks where its total needs 9. The AES rounds alone are 1.86 times those of 0.4.0, and no projection changes that.
+One run of each version on the busy machine, with 3 rounds of 600 phones over 200,000 rows, took 83 CPU-seconds against 58 in 0.4.0. That is 0.70 of its rate, and the target is 0.95.
 
 | Design | Why not |
 |---|---|

@@ -27,15 +27,23 @@ which happens to one key in 2^29.6 whose rows are spread over many sections. No 
 
 The cells are the CPU time for each key and row at 2,000,000 rows, relative to one section, on a busy Zen 5. The variants ran at once on one CPU, and each cell lists two CPUs. The first column used 2,097,152 rows.
 
-| Rows in a section | 2^20 | **2^19** | 2^18 | 2^17 |
+| Rows in a section | **2^20** | 2^19 | 2^18 | 2^17 |
 |---|---|---|---|---|
 | First pass, ranking widths with the range check, AVX-512 | 0.98, 0.98 | 0.98, 0.98 | 0.99, 0.99 | 1.01, 0.99 |
 | First pass, Gaussian widths, AVX-512 | 0.98, 0.99 | 0.98, 0.99 | 0.99, 1.00 | |
 | The same with AVX2 | 0.99, 0.98 | 0.98, 0.99 | 0.99, 1.00 | |
 | Scan of 128 keys, AVX-512 | 0.97, 0.95 | 1.02, 1.04 | 1.06, 1.09 | 1.11, 1.15 |
 
-We expected the first pass to lose most, and it gains. We do not know why. Scans are a sixth of the kernels' time, so 2^19 costs nothing overall, and 2^18 about 1%.
-The default is 2^19, because processors with smaller caches were not measured. It divides 2,000,000 rows into up to 3 ranges, and 30,000,000 into 57.
+We expected the first pass to lose most, and it gains, for a reason that we did not find. Scans are a sixth of the kernels' time, so 2^19 costs nothing on this processor, and we first made it the default.
+
+An idle Zen 3, whose L2 cache is half as large, disagreed. All 32 hyperthreads ran the variants in turn, at 2,097,152 rows with AVX2. The cells are the mean and the range of six runs, relative to one section.
+
+| Rows in a section | **2^20** | 2^19 |
+|---|---|---|
+| First pass of 24 keys, Gaussian widths | 1.02 (0.99 to 1.06) | 1.04 (1.01 to 1.05) |
+| Scan of 96 keys | 1.01 (0.97 to 1.05) | 1.08 (1.04 to 1.11) |
+
+So the default is 2^20. A catalog of 2,000,000 rows keeps its one section, and 30,000,000 rows have 28. A deployment that must divide a smaller catalog can set `section_rows`.
 
 ## Partial checks
 

@@ -7,8 +7,8 @@ use crate::{Error, MAX_CATALOG_ROWS, TILE_ROWS};
 /// The smallest section with permuted rows and stratified slots. Here 300 independent positions are distinct with
 /// probability above 1/2, which is the factor that the failure bound loses.
 pub(crate) const MIN_STRATIFIED_ROWS: u32 = 1 << 16;
-/// Smaller sections have less locality, which slows the scans. `journal/sections.md` has the measurements.
-const DEFAULT_SECTION_ROWS: u32 = 1 << 19;
+/// Smaller sections have less locality, which slows the kernels. `journal/sections.md` has the measurements.
+const DEFAULT_SECTION_ROWS: u32 = 1 << 20;
 
 /// Returns the section size for a catalog of `row_count` rows whose operators choose none.
 pub fn get_default_section_rows(_row_count: u32) -> u32 {

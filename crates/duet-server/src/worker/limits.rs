@@ -134,7 +134,9 @@ mod tests {
 
     #[test]
     fn a_worker_that_could_hold_a_section_of_a_grown_catalog_starts_with_the_lowest_limits() {
-        assert_eq!(derive_limits(1000 * MIB, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
+        let parameters = Parameters { catalog_rows: 4 << 20, ..create_parameters() };
+        let limits = Limits::derive(&create_resources(1000 * MIB, 20_000), &parameters, 1);
+        assert_eq!(limits.unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
     }
 
     #[test]
