@@ -77,3 +77,4 @@ Two missed a progress deadline: one had no catalog update, and the other waited 
 
 A language model that had not written the code reviewed it. Its most serious finding was in the first guide for apps, which took a track's row from the leader's responses for an account.
 The leader could then give one phone rows of its own. It also noted that a rating which moves to a re-added track is sent twice. The guide and the threat model now cover both.
+The limits first counted by calendar day, which allowed twice as much around the end of one. They now count the last 24 hours.

@@ -8,12 +8,12 @@ use duet_protocol::{CatalogRecord, Error, Round, Version};
 
 use super::Chain;
 use super::summary::Summary;
-use crate::time::HOURS_PER_DAY;
+use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
 use crate::{AgreedCatalogUpdate, CatalogAgreement, CatalogUpdate, LedgerError};
 
 /// An update can take a round without uploads, which also ages uploads and retained versions, and it replaces the index.
-const MAX_DAILY_UPDATE_COUNT: u32 = 240;
-/// A day's removals are at most the assigned rows divided by this.
+const MAX_DAILY_UPDATE_COUNT: usize = 240;
+/// The removals in any 24 hours are at most the assigned rows divided by this.
 const DAILY_REMOVAL_DIVISOR: u32 = 4;
 /// At two updates a day, a repeated command finds its result for a month.
 const RECENT_UPDATE_COUNT: usize = 64;
@@ -27,15 +27,8 @@ pub(super) struct CatalogState {
     pub(super) scheduled: Option<(Round, Arc<CatalogUpdate>)>,
     /// The latest agreed updates, oldest first.
     recent: Arc<Vec<AgreedCatalogUpdate>>,
-    usage: DailyUsage,
-}
-
-/// The updates that were agreed in one day of the ledger's time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-struct DailyUsage {
-    day: u64,
-    update_count: u32,
-    removed_row_count: u32,
+    /// The epoch and the number of removed rows of each update in the 24 hours up to the latest.
+    usage: Arc<Vec<(u64, u32)>>,
 }
 
 impl CatalogState {
@@ -58,9 +51,8 @@ impl Summary {
     /// Gives `update` the open round.
     pub(super) fn schedule_catalog_update(&mut self, update: Arc<CatalogUpdate>) {
         let (&CatalogUpdate { input_hash, change, .. }, round) = (&*update, self.counters.open_round);
-        let mut usage = self.get_catalog_usage();
-        usage.update_count += 1;
-        usage.removed_row_count += change.count_removed_rows();
+        let usage = self.list_catalog_usage().chain([(self.counters.epoch, change.count_removed_rows())]);
+        let usage = Arc::new(usage.collect());
         let state = &mut self.extension_v4.catalog;
         let recent = Arc::make_mut(&mut state.recent);
         recent.push(AgreedCatalogUpdate { input_hash, change, round });
@@ -79,9 +71,10 @@ impl Summary {
         self.extension_v4.catalog.scheduled.as_ref().is_some_and(|(round, _)| *round == self.counters.open_round)
     }
 
-    fn get_catalog_usage(&self) -> DailyUsage {
-        let (usage, day) = (self.extension_v4.catalog.usage, self.counters.get_hour() / HOURS_PER_DAY);
-        if usage.day == day { usage } else { DailyUsage { day, ..DailyUsage::default() } }
+    /// Returns the elements of [`CatalogState::usage`] that lie in the last 24 hours of the ledger's time.
+    fn list_catalog_usage(&self) -> impl Iterator<Item = (u64, u32)> {
+        let is_recent = |(epoch, _): &(u64, u32)| epoch + HOURS_PER_DAY * EPOCHS_PER_HOUR > self.counters.epoch;
+        self.extension_v4.catalog.usage.iter().copied().filter(is_recent)
     }
 }
 
@@ -134,18 +127,19 @@ impl Chain {
 
     /// Returns the limit that `update`, which must be the next, exceeds. The parts are tested by those who endorse it.
     pub fn check_catalog_update(&self, update: &CatalogUpdate) -> Result<(), LedgerError> {
-        let (unassigned_rows, usage) = (self.get_unassigned_rows(), self.state.summary.get_catalog_usage());
+        let (unassigned_rows, usage) =
+            (self.get_unassigned_rows(), Vec::from_iter(self.state.summary.list_catalog_usage()));
+        let removed_count: u32 = usage.iter().map(|(_, row_count)| row_count).sum();
         update.change.check_rows(unassigned_rows.clone())?;
         let (row_count, max_count) =
             (update.change.count_removed_rows(), unassigned_rows.start.div_ceil(DAILY_REMOVAL_DIVISOR));
         let shard_count = self.get_geometry().get_shard_count();
-        let cause = if row_count > max_count.saturating_sub(usage.removed_row_count) {
+        let cause = if row_count > max_count.saturating_sub(removed_count) {
             format!(
-                "it removes {row_count} tracks after {} earlier today, but a day allows {max_count}, a quarter of the \
-                 assigned rows",
-                usage.removed_row_count
+                "it removes {row_count} tracks after {removed_count} in the last 24 hours, but a day allows \
+                 {max_count}, a quarter of the assigned rows"
             )
-        } else if usage.update_count >= MAX_DAILY_UPDATE_COUNT {
+        } else if usage.len() >= MAX_DAILY_UPDATE_COUNT {
             format!("a day allows {MAX_DAILY_UPDATE_COUNT} catalog updates")
         } else if update.parts.keys().any(|&index| index >= shard_count) {
             format!("it has a part beyond the {shard_count} shards")

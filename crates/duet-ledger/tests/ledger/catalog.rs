@@ -108,15 +108,18 @@ fn an_addition_takes_only_the_next_unassigned_rows() {
 }
 
 #[test]
-fn a_day_allows_240_updates_that_remove_a_quarter_of_the_assigned_rows() {
+fn any_24_hours_allow_240_updates_that_remove_a_quarter_of_the_assigned_rows() {
     let mut pair = create_pair();
+    skip_epochs(&mut pair, EPOCHS_PER_DAY - 1);
     let mut remove_rows = |row_count| {
         let is_agreed = commit_update(&mut pair, CatalogChange::Remove { row_count });
         is_agreed.then(|| pair.publish_version()).is_some()
     };
     assert!(!remove_rows(251) && remove_rows(5) && !remove_rows(246));
     assert_eq!((0..250).filter(|_| remove_rows(1)).count(), 239);
-    skip_epochs(&mut pair, EPOCHS_PER_DAY);
+    skip_epochs(&mut pair, EPOCHS_PER_DAY - 1);
+    assert!(!commit_update(&mut pair, REMOVAL));
+    pair.advance_epoch();
     assert!(commit_update(&mut pair, CatalogChange::Remove { row_count: 250 }));
 }
 

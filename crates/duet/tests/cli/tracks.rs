@@ -120,7 +120,7 @@ async fn bad_input_names_its_cause_and_changes_nothing() {
         (Party::Leader, "remove --rows 7,x", "neither a row index"),
         (Party::Leader, "remove --rows 2000", "row 2000 does not exist"),
         (Party::Leader, "remove --rows 7,1000", "row 1000 has no track"),
-        (Party::Leader, "remove --rows 0-250", "removes 251 tracks after 0 earlier today, but a day allows 250"),
+        (Party::Leader, "remove --rows 0-250", "removes 251 tracks after 0 in the last 24 hours, but a day allows 250"),
     ] {
         assert_failure(path, &format_command(&cluster, party, &format!("catalog {arguments}")), expected).await;
     }
