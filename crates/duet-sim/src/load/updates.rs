@@ -70,7 +70,7 @@ impl Load {
             let (shares, dropped_rows) =
                 duet_dpf::generate_compact_update(&create_catalog()?, &rows[..sent_count], &mut rand::rng())?;
             rows[sent_count..].iter_mut().for_each(|(_, lanes)| *lanes = [0; LANE_COUNT]);
-            let upload_id = phone.prepare_shares(version, shares).await?;
+            let upload_id = phone.prepare_fetched_shares(&input, shares).await?;
             return get_complete_rows(PreparedUpload { upload_id, rows, dropped_rows });
         }
         if !plan.has_false_checksum {
