@@ -65,3 +65,8 @@ Zen 5 hyperthreads on shared hosts, 70 ms between the operators, the ranking rul
 **Why the first publications took 40 s.** A shard has 65,536 rows, so its totals at 16 bits have 9.4 MB, and a worker's budget for reads was 12 MiB. It read one accumulator at a time, each behind the
 queues of two busy workers. The budget now admits 8 calls of any size, which changes nothing up to 2,000,000 rows. In a second run on the same machines, round 0 was published in 17 s instead of 36.6.
 That run also had a new pacing of fetches, and took 97 s to fill the round instead of 90.
+
+**One lost worker caused ten moves.** In the second run a worker of the helper and the leader's primary were killed at the seal of round 1, when an accumulator holds the most. Its range repeated the batches and was
+the busiest, so the balance gave it a worker. That worker dropped its own accumulator of the sealed round, its former range became the busiest, and so on every 15 s, in both operators. The publication took 97 s,
+and the next round filled at 103 updates a second. `duet check` passed. A worker now moves for the balance only while no sealed round is unpublished, and after 15 s without a repeated batch.
+Only the scheduler's tests and the seeded simulation have run with that rule. The two workers that remained in the range would still have had to repeat about 5,000 uploads beside the new ones.

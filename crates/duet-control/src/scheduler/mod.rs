@@ -297,7 +297,7 @@ impl Scheduler {
         // No worker may load a larger catalog, or wider rows, into the range that it had before.
         let parameters = get_memory_parameters(chain);
         if is_registration_complete && (self.membership.is_refresh_due(now) || self.assigner.is_outdated(&parameters)) {
-            self.update_states(now, &parameters, conditions.is_synchronized);
+            self.update_states(now, &parameters, chain.get_open_round(), conditions.is_synchronized);
         }
         if is_registration_complete {
             self.storage.detect_total_loss(now, chain);

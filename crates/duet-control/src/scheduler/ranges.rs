@@ -83,12 +83,15 @@ impl RangeAssigner {
     }
 
     /// Sets the range and the role of each of `workers`. Returns those whose range has changed.
+    ///
+    /// Unless `may_balance`, a worker moves only to a range that has none.
     pub(super) fn assign_workers(
         &mut self,
         now: Duration,
         workers: &mut Workers,
         (party, policy): (Party, &Policy),
         parameters: &Parameters,
+        may_balance: bool,
     ) -> Vec<WorkerId> {
         let previous_ranges = Vec::from_iter(workers.values().map(|worker| worker.range));
         let count = self.choose_range_count(now, workers, policy.min_range_count, parameters);
@@ -102,7 +105,7 @@ impl RangeAssigner {
         let utilizations = self.sampler.sample_utilizations(now, workers);
         assign_new_workers(workers, &row_counts);
         while move_worker(workers, &row_counts, f64::MAX) {}
-        if !utilizations.is_empty() {
+        if may_balance && !utilizations.is_empty() {
             match measure_demands(workers, &utilizations, count) {
                 Some(demands) => move_worker(workers, &demands, MEASURED_IMBALANCE),
                 None => move_worker(workers, &row_counts, ESTIMATED_IMBALANCE),

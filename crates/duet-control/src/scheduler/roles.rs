@@ -12,7 +12,7 @@ use super::membership::Worker;
 use crate::{Member, WorkerId, WorkerRole};
 
 /// Each adjustment uses the median utilizations of this long, which the burst of a publication does not move.
-const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
+pub(super) const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
 /// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
 const MIN_ROLE_SHARE: f64 = 0.2;
 /// Below this utilization the fixed costs dominate, and say nothing about the balance under load.

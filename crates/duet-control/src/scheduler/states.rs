@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use duet_protocol::Parameters;
+use duet_protocol::{Parameters, Round};
 
 use super::leases::Work;
 use super::membership::Worker;
+use super::roles::ADJUSTMENT_INTERVAL;
 use super::{Conditions, Scheduler};
 use crate::{Candidate, Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
 
@@ -92,7 +93,13 @@ impl Scheduler {
     }
 
     /// Gives each worker the state, the range and the role that it should have, and tells all workers if the directory has changed.
-    pub(super) fn update_states(&mut self, now: Duration, parameters: &Parameters, is_synchronized: bool) {
+    pub(super) fn update_states(
+        &mut self,
+        now: Duration,
+        parameters: &Parameters,
+        open_round: Round,
+        is_synchronized: bool,
+    ) {
         let workers = &self.membership.workers;
         let ids: BTreeSet<WorkerId> = workers.keys().copied().collect();
         // A faulty worker that stays active runs no probe. Its work tests it instead, and renews the evidence if it fails.
@@ -118,9 +125,11 @@ impl Scheduler {
             };
             self.set_state(now, id, state, deferred_fault);
         }
-        for id in
-            self.assigner.assign_workers(now, &mut self.membership.workers, (self.party, &self.policy), parameters)
-        {
+        // A move discards the worker's accumulators. Their repetition would delay a sealed round, and makes the range that
+        // it has left look the busiest.
+        let may_balance = self.aggregation.evaluation.is_settled(now, open_round, ADJUSTMENT_INTERVAL);
+        let workers = &mut self.membership.workers;
+        for id in self.assigner.assign_workers(now, workers, (self.party, &self.policy), parameters, may_balance) {
             self.discard_work(now, id);
             self.membership.workers.get_mut(&id).expect("the worker is registered").load.loaded_version = None;
         }

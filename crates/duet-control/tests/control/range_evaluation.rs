@@ -19,9 +19,13 @@ const RANGES: [RangeId; 2] = [RangeId { index: 0, count: 2 }, RangeId { index: 1
 
 /// Returns a new primary with a sealed round of two batches.
 fn create_harness() -> Harness {
+    create_harness_with_round_size(64)
+}
+
+fn create_harness_with_round_size(round_size: u32) -> Harness {
     let mut parameters = Parameters::new(4096, 2, 200);
     parameters.options.section_rows = Some(1024);
-    let policy = Policy { min_range_count: 2, ..Policy::new(64) };
+    let policy = Policy { min_range_count: 2, ..Policy::new(round_size) };
     let mut pair = LedgerPair::new(Keys::with_parameters(parameters), policy.clone());
     let manifest = Manifest::from_shards((0..4).map(create_digest).collect());
     let publication = pair.keys.sign_publication(pair.get_chain(), manifest);
@@ -150,4 +154,34 @@ fn a_range_whose_only_worker_stalls_takes_one_from_another_range() {
     assert!(assignments.iter().all(|(number, _)| *number != 3), "assignments={assignments:?}");
     let member = harness.scheduler.get_directory().get_member(harness.workers[&3].session.worker).unwrap();
     assert_eq!(member.state, WorkerState::Cordoned(Fault::MissedLeases));
+}
+
+/// Returns how often a worker is told to discard its work within `duration_ms`.
+fn count_moves(harness: &mut Harness, duration_ms: u64) -> usize {
+    harness.run_for(duration_ms).iter().filter(|(_, command)| matches!(command, WorkerCommand::DiscardWork)).count()
+}
+
+/// Adds five workers to the first range and one to the second, so that the balance needs two moves.
+fn add_uneven_workers(harness: &mut Harness) {
+    for number in 0..6 {
+        add_worker(harness, number, RANGES[usize::from(number == 5)], if number % 5 == 0 { &[0, 1] } else { &[] });
+    }
+}
+
+#[test]
+fn no_worker_moves_for_the_balance_while_a_sealed_round_is_unpublished() {
+    for (round_size, expected) in [(64, 0), (100, 1)] {
+        let mut harness = create_harness_with_round_size(round_size);
+        add_uneven_workers(&mut harness);
+        assert_eq!(count_moves(&mut harness, 20_000), expected, "round_size={round_size}");
+    }
+}
+
+#[test]
+fn no_worker_moves_for_the_balance_after_an_interval_with_repeated_batches() {
+    let mut harness = create_harness_with_round_size(100);
+    add_uneven_workers(&mut harness);
+    harness.run_for(10_000);
+    harness.report_event(5, AggregationEvent::AccumulatorLost(Round(0)));
+    assert_eq!([10_000, 15_000].map(|duration_ms| count_moves(&mut harness, duration_ms)), [0, 1]);
 }

@@ -30,6 +30,8 @@ pub(super) struct Evaluation {
     rounds: BTreeMap<Round, Vec<RangeWork>>,
     /// The ranges that have rows.
     ranges: Vec<RangeId>,
+    /// When a batch last went to a worker that had not claimed it.
+    repetition_time: Option<Duration>,
     /// The chain's last header when `rounds` was last compared with its batches.
     compared_header: Option<BlockHeader>,
 }
@@ -72,6 +74,12 @@ impl Evaluation {
                 works.iter_mut().for_each(|work| work.add_batch(assignment, multiset_hash, due_time));
             }
         }
+    }
+
+    /// Returns whether no round before `open_round` awaits its sums, and every batch has gone to its claimant for `duration`.
+    pub(super) fn is_settled(&self, now: Duration, open_round: Round, duration: Duration) -> bool {
+        self.rounds.range(..open_round).next().is_none()
+            && self.repetition_time.is_none_or(|time| now >= time + duration)
     }
 
     /// Returns the ranges that have rows.
@@ -219,7 +227,11 @@ impl Evaluation {
         let mut used_claims = Vec::new();
         for (&round, works) in &mut self.rounds {
             for work in works.iter_mut().filter(|work| work.has_unassigned_batches()) {
+                let unassigned_count = work.count_unassigned_batches();
                 let segments = work.assign_batches(now, round < chain.get_open_round(), claims, storage, membership);
+                if unassigned_count - work.count_unassigned_batches() > segments.len() {
+                    self.repetition_time = Some(now);
+                }
                 used_claims.extend(segments.into_iter().map(|segment| (segment, work.range)));
             }
         }

@@ -100,6 +100,10 @@ impl RangeWork {
         !self.unassigned.is_empty()
     }
 
+    pub(super) fn count_unassigned_batches(&self) -> usize {
+        self.unassigned.len()
+    }
+
     pub(super) fn has_pending_batches(&self, worker: WorkerId) -> bool {
         self.pending_counts.contains_key(&worker)
     }
