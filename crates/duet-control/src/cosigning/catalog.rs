@@ -19,6 +19,8 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct CatalogReview {
     update: Arc<CatalogUpdate>,
     expiry_time: Duration,
+    /// Whether each part has a copy to start from. The leader's have none until the administrator's command has stored them.
+    has_sources: bool,
     /// The number of removed rows in each part that follows the policy.
     verified_parts: BTreeMap<BlobId, usize>,
 }
@@ -61,18 +63,23 @@ impl Cosigner {
             return Err(CatalogObstacle::Conflict);
         }
         chain.check_catalog_update(update).map_err(|error| CatalogObstacle::Refused(error.to_string()))?;
-        let create_review =
-            || CatalogReview { update: update.clone(), expiry_time: now, verified_parts: BTreeMap::new() };
+        let create_review = || CatalogReview {
+            update: update.clone(),
+            expiry_time: now,
+            has_sources: false,
+            verified_parts: BTreeMap::new(),
+        };
         let review = self.catalog_review.get_or_insert_with(create_review);
         if review.update != *update {
             return Err(CatalogObstacle::Conflict);
         }
         review.expiry_time = now + PROPOSAL_TIMEOUT;
         let blobs = update.list_blobs();
+        review.has_sources = party == Party::Helper || blobs.iter().all(|blob| scheduler.has_intact_copy(blob));
         match (scheduler.stores_blobs(&blobs), party) {
             (true, _) => Ok(blobs.into_iter().filter(|blob| !review.verified_parts.contains_key(blob)).collect()),
             (false, Party::Helper) => Err(CatalogObstacle::MissingHelperCopies),
-            _ if blobs.iter().all(|blob| scheduler.has_intact_copy(blob)) => Err(CatalogObstacle::MissingLeaderCopies),
+            _ if review.has_sources => Err(CatalogObstacle::MissingLeaderCopies),
             _ => Err(CatalogObstacle::MissingParts),
         }
     }
@@ -101,9 +108,9 @@ impl Cosigner {
         Ok(Endorsement { approval_hash: update.compute_hash(), epoch: chain.get_epoch() })
     }
 
-    /// Returns the parts of the update under review.
+    /// Returns the parts of the update under review, once they can be copied.
     pub(super) fn list_catalog_blobs(&self, now: Duration, chain: &Chain) -> Vec<BlobId> {
-        let review = self.catalog_review.as_ref().filter(|review| review.is_current(now, chain));
+        let review = self.catalog_review.as_ref().filter(|review| review.has_sources && review.is_current(now, chain));
         review.map(|review| review.update.list_blobs()).unwrap_or_default()
     }
 }
