@@ -2,7 +2,7 @@
 
 use crate::linear::{Vector, clip_norm, dot};
 use crate::ranking_row::RankedTrack;
-use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, Track};
+use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_COMPONENT, Row, SATURATION, Track};
 use crate::settings::{Rule, Settings};
 use crate::status::TrackStatus;
 
@@ -98,6 +98,10 @@ pub fn accepts_seed(row: &Row) -> bool {
 pub(crate) fn clip_seed(settings: &Settings, row: &Row) -> Row {
     let status = TrackStatus::from_fetched_row(row);
     if matches!(status, TrackStatus::Active | TrackStatus::Removed) || settings.noise.is_some() {
+        return *row;
+    }
+    // The rules must see a saturated sum, so that they do not overflow it. No seed comes near one.
+    if row[..=BIAS_LANE].iter().any(|lane| lane.unsigned_abs() >= SATURATION.cast_unsigned()) {
         return *row;
     }
     let (count, unit) = (row[ACTIVITY_LANE].cast_unsigned() as f32, settings.unit as f32);

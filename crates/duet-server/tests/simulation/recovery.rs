@@ -54,7 +54,9 @@ impl World {
         }
         disks.iter().find_map(|(id, files)| {
             let is_cordoned = checkers.cordons.wrong_result_cordons.contains(id);
-            let name = find_garbage_file(files, is_cordoned, |name| checkers.storage.is_needed(name))?;
+            let is_needed =
+                |name: &str| checkers.storage.is_needed(name) || checkers.models.catalog.is_proposed_part(name);
+            let name = find_garbage_file(files, is_cordoned, is_needed)?;
             Some(format!("{id:?} has not deleted {name}"))
         })
     }

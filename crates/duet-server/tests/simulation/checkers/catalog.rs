@@ -30,6 +30,11 @@ impl CatalogChecker {
         self.rounds.len() == self.topology.catalog_updates.len()
     }
 
+    /// Returns whether the file `name` is a part of the update that the administrator's command still waits to have agreed.
+    pub fn is_proposed_part(&self, name: &str) -> bool {
+        !self.is_plan_complete() && name.starts_with(&format!("catalog-{}-", self.rounds.len()))
+    }
+
     pub fn has_update(&self, round: Round) -> bool {
         self.rounds.contains_key(&round)
     }
