@@ -41,10 +41,22 @@ One `duet simulate` under the ranking rule, with 200,000 rows, rounds of 40 phon
 
 Serving shards were whole up to version 3, because every row's width history changes in a deployment's first rounds. With whole serving shards as bases, the totals above grow by about 0.4.
 
+The commit with deltas (`54251151`) and its parent ran alternately three times on 32 idle CPUs of an AMD EPYC, under the ranking rule and without link-time optimization. Every check passed.
+Cells are the median and the range, over three steady rounds. Few rows change in the first workload, and most in the second.
+
+| | 2,000,000 rows, rounds of 1,500: before | After | 200,000 rows, rounds of 4,000: before | After |
+|---|---|---|---|---|
+| Updates a second | 183 (176 to 195) | 206 (202 to 212) | 766 (745 to 935) | 785 (783 to 786) |
+| Updates a CPU-second | 9.1 (8.4 to 9.5) | **8.1** (8.0 to 8.1) | 49.1 (47.0 to 58.4) | 49.1 (49.1 to 50.0) |
+| Seal to publication, median, s | 7.6 (6.5 to 8.8) | 8.1 (7.3 to 8.8) | 2.3 (2.3 to 2.3) | 2.4 (2.0 to 2.5) |
+
+So small rounds are 13% faster, and take 12% more CPU time, about 20 s a round. That was not profiled. Each copy decodes its chain to verify a delta, and so does every other read of the shard.
+
+A run with 1,000,000 rows and two ranges also passed, while one worker's files were all corrupted, one lost power and one was wiped.
+
 ## Decisions inside it
 
 - **More than half of the rows changed: whole.** That is the benchmark at 2,000,000 rows. Its only new work is a comparison that stops at the first differing lane of each row, and after half of the rows.
-  Publication was not timed against the earlier code, because no idle machine was free.
 - **Zstandard on byte planes of zigzag differences.** Bit packing would be faster, but the guard's state needs a compressor anyway: it has 16 bytes a row, in arrays whose offsets move between
   versions. It is compressed with the base's as a prefix.
 - **Lazy merges.** Rewriting a deleted base's dependent at once would write every serving shard whole in each round, since only two versions are kept. A deleted file therefore stays as a base, and is

@@ -25,9 +25,12 @@ All had 2,000,000 rows, rounds of 200,000, and 132 saturated cores in each opera
 | Zen 5, the ranking rule | 42.4 s | 132 | 293 and 278 KB | |
 | Zen 4, Gaussian values | 61.2 s | 131 | 276 and 270 KB | 215 and 214 KB |
 
+One later run was not part of the fit: 30,000,000 rows, 5 ranges, rounds of 15,000 and 72 Zen 5 cores in each operator, at 232 updates a second in its third round. The plan for that rate has 5 ranges
+and 67 saturated cores, 7% fewer. Its 5.4 GiB for a worker is 24% above the measured peak of 4.4.
+
 ## What is not measured
 
-The cost of a row at 30,000,000 rows is an extrapolation. A refresh is taken to cost a session's constant and a scan of the model and of the index; it has only been timed on one machine. The disk assumes
+A refresh is taken to cost a session's constant and a scan of the model and of the index; it has only been timed on one machine. The disk assumes
 the simulator's popularity. Operator noise is left out.
 
 For 40,000,000 listeners and 30,000,000 rows, the public part of the index is the largest single cost: 1 MB for each daily refresh, against 377 KB for an update. The plan shows it, because a CDN can serve it.
