@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Gram, GramSums, LANE_COUNT, Library, MARK_LANE,
     MAX_RANKING_RATING_COUNT, MAX_RATING_COUNT, NoiseSettings, Participation, Predictor, RankedTrack, Rating, Row,
-    Rule, SessionInput, Settings, UploadLimits, generate_initial_rows, select_rows, train,
+    Rule, SessionInput, Settings, TrackStatus, UploadLimits, generate_initial_rows, select_rows, train,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -263,10 +263,13 @@ proptest! {
     fn any_rows_give_finite_scores_and_ratings_on_the_scale(seed: u64, shift in 0..32_u32, count in 0..60_u32) {
         let (rows, phone) = (create_arbitrary_rows(seed, shift), Phone::new(seed, count));
         prop_assert!(rows.iter().all(|row| RankedTrack::decode(&Settings::default(), row).embedding.iter().all(|value| value.is_finite())));
+        // An arbitrary mark lane can encode a removed or unassigned track, which must not be ranked.
+        let candidates = BTreeSet::from_iter((count..70).filter(|&row| TrackStatus::from_fetched_row(&rows[row as usize]).is_available()));
         let predictor = Predictor::new(&phone.settings, None, (0..).zip(rows).collect());
         let library = Library::select_ratings(&phone.settings, &phone.participation, &phone.ratings);
         let best = predictor.rank_tracks(&library, |row| row >= count, 10);
-        prop_assert!(best.len() == 10 && best.iter().all(|track| track.score.is_finite() && track.row >= count));
+        prop_assert_eq!(best.len(), candidates.len().min(10));
+        prop_assert!(best.iter().all(|track| track.score.is_finite() && candidates.contains(&track.row)));
         prop_assert!(best.is_sorted_by(|left, right| left.score >= right.score));
         let ratings = predictor.predict_ratings(&library, [Some(0), Some(69), Some(70), None]);
         prop_assert!(ratings.iter().all(|rating| (1.0..=5.0).contains(rating)) && ratings[2] == ratings[3]);

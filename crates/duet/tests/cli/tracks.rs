@@ -103,6 +103,35 @@ async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expire
 }
 
 #[tokio::test]
+async fn batches_with_equal_files_get_distinct_rows() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let path = directory.path();
+    let add_tracks = async |arguments: &str| {
+        run_duet(path, &format_command(&cluster, Party::Leader, &format!("catalog add {arguments}"))).await
+    };
+    export_embeddings(&path.join("zeros.npy"), &Settings::default(), None, &[[0; LANE_COUNT]; 10]).unwrap();
+    assert_eq!(add_tracks("zeros.npy").await, format_rows(1000..1010));
+    assert_eq!(add_tracks("zeros.npy").await, format_rows(1010..1020));
+    let mut outputs = futures::future::join_all(["zeros.npy"; 2].map(add_tracks)).await;
+    outputs.sort();
+    assert_eq!(outputs.concat(), format_rows(1020..1040));
+
+    // One seed identifies a file, so a repetition adds nothing unless it has a new batch ID.
+    let seeded_row = std::array::from_fn(|lane| i32::from(lane < DIMENSION));
+    export_embeddings(&path.join("mixed.npy"), &Settings::default(), None, &[[0; LANE_COUNT], seeded_row]).unwrap();
+    for (arguments, expected_rows) in [
+        ("mixed.npy", 1040..1042),
+        ("mixed.npy", 1040..1042),
+        ("mixed.npy --batch-id a", 1042..1044),
+        ("zeros.npy --batch-id a", 1044..1054),
+        ("zeros.npy --batch-id b", 1054..1064),
+        ("zeros.npy --batch-id a", 1044..1054),
+    ] {
+        assert_eq!(add_tracks(arguments).await, format_rows(expected_rows), "{arguments}");
+    }
+}
+
+#[tokio::test]
 async fn bad_input_names_its_cause_and_changes_nothing() {
     let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
     let path = directory.path();

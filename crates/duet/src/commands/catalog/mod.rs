@@ -30,6 +30,7 @@ enum Action {
     /// Seed the next unassigned rows from an embedding file, and print those rows, one a line
     ///
     /// Only the leader runs this, and no session expires. Repeated with the same file, it prints the same rows and adds nothing.
+    /// A file of only zeros gets new rows each time, unless --batch-id names its batch.
     Add(tracks::AddArguments),
     /// Keep tracks out of recommendations and training, for good
     ///

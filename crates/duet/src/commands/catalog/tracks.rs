@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use duet_config::files;
 use duet_control::WorkerState;
 use duet_model::MAX_SEED_PRIOR;
-use duet_protocol::{Round, hash_bytes};
+use duet_protocol::{Digest, Round, hash_bytes};
 use duet_server::{Admin, CatalogOutcome, CatalogRequest};
 use duet_training::model_file::EmbeddingFile;
 use tokio::time::{Instant, sleep};
@@ -30,6 +30,9 @@ pub struct AddArguments {
     /// estimate from the embedding's norm]
     #[arg(long, value_name = "RATERS", value_parser = clap::value_parser!(u32).range(1..=MAX_SEED_PRIOR.into()))]
     prior: Option<u32>,
+    /// Names this batch of tracks. A command with the same file and ID prints the same rows, and one with another ID gets new rows
+    #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    batch_id: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -43,7 +46,10 @@ pub struct RemoveArguments {
     rows_file: Option<PathBuf>,
 }
 
-pub async fn add_tracks(config: &ConfigArgument, AddArguments { file: path, prior }: AddArguments) -> Result<()> {
+pub async fn add_tracks(
+    config: &ConfigArgument,
+    AddArguments { file: path, prior, batch_id }: AddArguments,
+) -> Result<()> {
     let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
     let file = EmbeddingFile::read(&path, u32::MAX)?;
     let changed_parameters = admin.get_catalog_status().await?.parameters;
@@ -52,12 +58,23 @@ pub async fn add_tracks(config: &ConfigArgument, AddArguments { file: path, prio
         admin.get_latest_gram().await?.map_or(INITIAL_TYPICAL_COUNT, |gram| gram.get_typical_rater_count());
     let mut seeds = file.list_seeds(rule, typical_count).with_context(|| format!("cannot add {}", path.display()))?;
     seeds.iter_mut().flatten().for_each(|seed| seed.prior = prior.unwrap_or(seed.prior));
-    let request = CatalogRequest::Add { seeds, input_hash: hash_bytes(&std::fs::read(&path)?) };
-    let outcome = admin.update_catalog(&request).await?;
+    let input_hash = identify_batch(&std::fs::read(&path)?, batch_id.as_deref(), seeds.iter().any(Option::is_some));
+    let outcome = admin.update_catalog(&CatalogRequest::Add { seeds, input_hash }).await?;
     let lines = String::from_iter(outcome.update.change.get_added_rows().map(|row| format!("{row}\n")));
     std::io::stdout().write_all(lines.as_bytes()).context("cannot print the rows; repeat the command")?;
     report_outcome(&admin, outcome).await;
     Ok(())
+}
+
+/// Returns the hash by which the chain recognizes a repeated addition.
+fn identify_batch(file_bytes: &[u8], batch_id: Option<&str>, has_seeds: bool) -> Digest {
+    let file_hash = hash_bytes(file_bytes);
+    match batch_id {
+        Some(batch_id) => hash_bytes(&[&file_hash.0, batch_id.as_bytes()].concat()),
+        None if has_seeds => file_hash,
+        // All batches of one size without seeds have the same file. Unused rows are harmless, but shared ones are not.
+        None => Digest(rand::random()),
+    }
 }
 
 pub async fn remove_tracks(
