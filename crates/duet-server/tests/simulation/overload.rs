@@ -9,13 +9,16 @@ use bytes::Bytes;
 use duet_control::aggregation::PassKind;
 use duet_protocol::http::{ErrorCode, FETCH_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
 use duet_protocol::token::issue_token;
-use duet_protocol::{Party, Request, Secret, SigningKey, Version, hash_bytes, join_tokens};
+use duet_protocol::{
+    DeviceId, Domain, Party, Request, Secret, SigningKey, Version, hash_bytes, hash_value, join_tokens,
+};
 use duet_server::api::{GetTotal, RelaySegment};
 use duet_transport::{Method, Role, RpcError, Side};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::checkers::{SharedCheckers, Upload};
 use crate::disk::DiskMode;
 use crate::endpoint::{Endpoint, Message, Response};
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
@@ -90,6 +93,7 @@ fn hedged_calls_do_not_multiply_the_writes_of_saturated_disks() {
 struct DeviceClient {
     endpoint: Endpoint,
     topology: Arc<Topology>,
+    checkers: SharedCheckers,
     key: SigningKey,
     workers: Vec<NodeId>,
 }
@@ -104,6 +108,7 @@ impl DeviceClient {
         let client = Self {
             endpoint: scenario.world.network.create_endpoint(id),
             topology: scenario.world.topology.clone(),
+            checkers: scenario.world.checkers.clone(),
             key: SigningKey::from_seed(&Secret([1; 32])),
             workers: scenario.list_workers(Party::Leader),
         };
@@ -134,6 +139,16 @@ impl DeviceClient {
         let (shares, _) = duet_dpf::generate_update(deployment.get_catalog(), &[], &mut rand::rng()).unwrap();
         let upload = Request::seal_upload(deployment, &keys, &self.key, Version(0), &shares, &mut rand::rng());
         upload.unwrap().as_bytes().clone()
+    }
+
+    /// Lets the checkers verify a round that `upload` enters.
+    fn register_upload(&self, device_index: usize, upload: &Bytes) {
+        let id = Request::decode_own_upload(&self.topology.deployment, upload.clone()).unwrap().get_upload_id();
+        let device = DeviceId(hash_value(Domain::Device, &device_index.to_string()).truncate());
+        let upload = Upload { device, base_version: Version(0), rows: Vec::new(), is_valid: true, is_in_range: true };
+        let mut checkers = self.checkers.lock();
+        checkers.uploads.insert(id, upload);
+        checkers.answers.start_attempt(id);
     }
 
     fn start_uploads(&self, worker_index: usize, device_indexes: impl IntoIterator<Item = usize>, upload: &Bytes) {
@@ -175,7 +190,9 @@ impl DeviceClient {
     async fn count_fifth_request_tickets(self, is_same_device: bool) -> u64 {
         let device_index = 1000;
         let device_indexes = if is_same_device { [device_index; 4] } else { [1001, 1002, 1003, 1004] };
-        self.start_uploads(0, device_indexes, &self.seal_upload().await);
+        let upload = self.seal_upload().await;
+        self.register_upload(device_indexes[0], &upload);
+        self.start_uploads(0, device_indexes, &upload);
         sleep(Duration::from_millis(500)).await;
         let problem = self.send_empty_fetch(0, device_index, None).await;
         assert_eq!(problem.detail.contains("already has 4 requests in progress"), is_same_device, "{problem:?}");
