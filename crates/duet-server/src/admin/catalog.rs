@@ -98,7 +98,7 @@ impl Admin {
             };
             ensure!(
                 Instant::now() < deadline,
-                "the update is not agreed after {AGREEMENT_TIMEOUT:?}: {cause}; repeat the command, which applies it at most once"
+                "the update is not agreed after {AGREEMENT_TIMEOUT:?}: {cause}; repeat the command, which applies no seed twice"
             );
             sleep(POLL_INTERVAL).await;
             status = self.get_catalog_status().await.unwrap_or(status);
