@@ -26,6 +26,9 @@ because a small worker that restarts would otherwise make all reload twice.
 
 A change of K interrupts sessions until every worker has loaded its new range. Keeping the old table meanwhile would need the memory whose lack causes the change.
 
+A worker without a table at first held no lease for its load. In the seeded simulation one with a slow link returned from a cordon, became a range's only worker, and failed every fetch
+from then on. A first load now has a lease while its range has no table, and while its worker is cordoned for being late. Other first loads have none, because they delay no fetch.
+
 Roles divide each range on its own, from 8 workers on. With the 4 workers that a range has under wide rows, a split of 2 and 2 would be far from the estimated third that serving takes.
 
 ## Fetches

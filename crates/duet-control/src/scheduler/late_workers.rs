@@ -129,9 +129,15 @@ impl Scheduler {
 
     /// A cordoned worker loads too, which tests it at full size before its return.
     fn enforce_load_leases(&mut self, now: Duration, chain: &Chain) {
-        let loading = self.membership.workers.iter().filter(|(_, worker)| {
-            let loaded_version = worker.load.loaded_version;
-            worker.role.serves_fetches() && loaded_version.is_some() && loaded_version < self.distributed_version
+        let servers = self.membership.workers.iter().filter(|(_, worker)| worker.role.serves_fetches());
+        let loaded = servers.clone().filter(|(_, worker)| worker.is_active() && worker.load.loaded_version.is_some());
+        let served_ranges = BTreeSet::from_iter(loaded.map(|(_, worker)| worker.range.index));
+        let loading = servers.filter(|(id, worker)| {
+            // A first table is awaited only if every fetch needs it, or if it tests a worker that was late.
+            let is_awaited = worker.load.loaded_version.is_some()
+                || worker.is_active() && worker.range.count > 1 && !served_ranges.contains(&worker.range.index)
+                || self.health.get_fault(**id) == Some(Fault::MissedLeases);
+            is_awaited && worker.load.loaded_version < self.distributed_version
         });
         let (holders, leases) = (loading.map(|(id, _)| *id).collect(), &mut self.membership.leases);
         leases.set_holders(now, Work::Load, &holders);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use duet_control::memory::{MIB, compute_required_bytes};
-use duet_control::{Member, RangeId, Registration, Scheduler, WorkerCommand, WorkerRole};
+use duet_control::{Event, Fault, Member, RangeId, Registration, Scheduler, WorkerCommand, WorkerRole};
 use duet_ledger::{BlockBody, Manifest, Policy};
 use duet_model::Rule;
 use duet_protocol::{Parameters, Party, Version};
@@ -11,7 +11,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use crate::fixture::{Keys, LedgerPair, create_digest};
-use crate::scheduler::{Commands, Harness, MULTISET_KEY, SETTLING_MS, create_registration};
+use crate::scheduler::{Commands, Harness, MULTISET_KEY, SETTLING_MS, STEP_MS, create_registration};
 
 const GIB: u64 = 1024 * MIB;
 /// The time between two moves for the sake of balance.
@@ -226,6 +226,29 @@ fn every_range_keeps_both_roles_while_workers_come_and_go() {
             add_workers(&mut harness, first_number..first_number + rng.random_range(0..25), 6 * GIB);
             assert_ranges_are_covered(&harness);
             assert_ne!(find_member(&harness, 0).range, RangeId::WHOLE);
+        }
+    }
+}
+
+#[test]
+fn a_worker_without_a_table_is_cordoned_only_if_its_range_has_none() {
+    for (worker_count, is_cordoned) in [(3, true), (6, false)] {
+        let mut harness = create_harness(Rule::BuiltIn, 3);
+        for number in 0..worker_count {
+            let blobs = harness.pair.get_chain().list_required_blobs().collect();
+            harness.add_worker(number, Registration { blobs, ..create_registration(number) });
+        }
+        while count_ranges(&harness) < 3 {
+            harness.run_for(STEP_MS);
+        }
+        harness.workers.range_mut(1..).for_each(|(_, worker)| worker.load.loaded_version = Some(Version(0)));
+        harness.run_for(12_000);
+        let expected_fault = is_cordoned.then_some(Fault::MissedLeases);
+        assert_eq!(find_member(&harness, 0).state.get_fault(), expected_fault, "worker_count={worker_count}");
+        for _ in 0..60 {
+            harness.report_events(0, vec![Event::ProbePassed]);
+            harness.run_for(500);
+            assert_eq!(find_member(&harness, 0).state.get_fault(), expected_fault, "worker_count={worker_count}");
         }
     }
 }
