@@ -13,6 +13,9 @@ Then 10 of 147 failed, already with the first change below.
 
 The first change was not measured by itself, because the seed that showed it draws another worker since an unrelated change. It has a test of the scheduler.
 
+Two seeds without faults cordoned a worker whose reads took as long as the pass of the next round that it had just started, up to 3 s. That pass has no lease, so the wait counted as a slow transfer.
+A worker with queued batches now gets its own last wait for a pass added to its transfer lease. Suspending the lease instead would never find a slow link under load.
+
 ## Still open
 
 In the one remaining seed that was traced, two evaluating workers read each other's accumulators, and one of them is slow. Neither has more slow counterparts than the other. The other worker's build waits

@@ -72,6 +72,8 @@ struct Lease {
     renewal_time: Duration,
     /// The units of work since then.
     amount: u64,
+    /// Added to its time limit, for a pass that the holder runs meanwhile.
+    extension: Duration,
     /// The time limit that it has missed, once its work has moved or is repeated.
     missed_limit: Option<Duration>,
 }
@@ -100,6 +102,16 @@ impl Leases {
     pub(super) fn renew_lease(&mut self, now: Duration, work: Work, id: WorkerId) {
         let record = self.records.entry(work).or_default().entry(id).or_default();
         record.lease = record.finish_lease(now).map(|_| Lease::new(now));
+    }
+
+    /// Extends the transfer lease of the worker `id`, if it holds one, by the duration of one of its passes.
+    /// Reads of its accumulator share its cores with the pass of a later round, for which it holds no lease.
+    pub(super) fn extend_transfer_lease(&mut self, id: WorkerId) {
+        let waits = self.records.get(&Work::Evaluation).and_then(|records| Some(records.get(&id)?.waits));
+        let record = self.records.get_mut(&Work::Transfer).and_then(|records| records.get_mut(&id));
+        if let Some(lease) = record.and_then(|record| record.lease.as_mut()) {
+            lease.extension = waits.and_then(|[current, earlier]| current.or(earlier)).unwrap_or_default();
+        }
     }
 
     /// Records `amount` units of `work`, and the `rate` in units a second if one was measured. That renews the lease of the
@@ -161,7 +173,8 @@ impl Leases {
         let find_expiry = |(id, lease): (WorkerId, &Lease)| {
             let mut peers = peer_waits.iter().filter(|(_, other)| *other != id);
             let median = peers.nth(peers.clone().count().saturating_sub(1) / 2).map(|(wait, _)| *wait);
-            let time_limit = lease.missed_limit.unwrap_or_else(|| WAIT_FACTOR * estimate_wait(id, median) + SLACK);
+            let time_limit =
+                lease.missed_limit.unwrap_or_else(|| WAIT_FACTOR * estimate_wait(id, median) + SLACK + lease.extension);
             (get_wait(lease) >= time_limit)
                 .then_some((id, Expiry { work, holder: id, time: now, wait: get_wait(lease), time_limit }))
         };
@@ -219,7 +232,7 @@ impl Record {
 
 impl Lease {
     fn new(now: Duration) -> Self {
-        Self { renewal_time: now, amount: 0, missed_limit: None }
+        Self { renewal_time: now, amount: 0, extension: Duration::ZERO, missed_limit: None }
     }
 }
 

@@ -144,6 +144,29 @@ fn a_read_that_waits_for_a_first_pass_cordons_nobody() {
     assert_eq!(list_cordoned(&harness), [0_u64; 0]);
 }
 
+#[test]
+fn a_source_that_evaluates_a_later_round_gets_the_duration_of_one_pass_for_its_reads() {
+    const PASS_DURATION_MS: u64 = 1500;
+    for has_later_round in [false, true] {
+        let mut harness = Harness::new(1);
+        harness.add_holder(0, &[]);
+        (0..100).find_map(|_| list_assignments(&harness.run_for(100)).pop()).expect("the batch is assigned");
+        harness.run_for(PASS_DURATION_MS);
+        harness.report_event(0, AggregationEvent::Evaluated(Round(0), 0));
+        if has_later_round {
+            harness.pair.fill_round();
+            assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(0, 0)]);
+        }
+        (1..WORKER_COUNT).for_each(|number| _ = harness.add_holder(number, &[]));
+        harness.run_for(SETTLING_MS);
+        let source = create_registration(0).session.worker;
+        let transfer = Transfer { source, byte_count: 0, bytes_per_second: None, is_slow: true };
+        (1..WORKER_COUNT).for_each(|reader| harness.report_events(reader, vec![Event::Transfers(vec![transfer])]));
+        let has_moved = [SETTLING_MS, PASS_DURATION_MS].map(|ms| !list_assignments(&harness.run_for(ms)).is_empty());
+        assert_eq!(has_moved, [!has_later_round, has_later_round], "has_later_round={has_later_round}");
+    }
+}
+
 /// Publishes a version that the first `slow_count` workers load in `slow_load_ms`, and the others at once.
 fn run_load(harness: &mut Harness, slow_count: u64, slow_load_ms: u64) {
     harness.pair.fill_round();

@@ -133,6 +133,8 @@ impl Evaluation {
         let Some(works) = self.find_sealed_round(chain) else { return Vec::new() };
         let holders = works.iter().flat_map(RangeWork::list_holders).collect();
         membership.leases.set_holders(now, Work::Evaluation, &holders);
+        let evaluating = membership.workers.iter().filter(|(_, worker)| worker.queued_upload_count > 0);
+        evaluating.for_each(|(id, _)| membership.leases.extend_transfer_lease(*id));
         let (estimate_duration, only_evaluator) =
             (membership.create_duration_estimator(), membership.find_only_evaluator());
         let expired = membership.leases.list_expired(now, Work::Evaluation, |id, peer_wait| {
