@@ -19,3 +19,7 @@ The check of an adoption knew only the releases that workers had reported at the
 `crates/duet-ledger/tests/ledger/cosigning.rs`, `a_ledger_of_equal_height_may_have_the_block_that_the_last_one_replaced` and `the_helper_does_not_replace_a_last_block_whose_list_it_has_released`.
 `the_helper_releases_no_second_total_and_no_partial_sum` expected an error for the successor of a forged block. It now expects the request for a checkpoint, and the refusal of the forged one.
 Three cases ran once each on real processes: the helper had the replacement, or the leader had it, with or without a record of the original. All stalled without the fix and recovered with it.
+
+**A forgotten block without an effect.** In one of 2,000 seeds the helper committed a block and lost its ledger before the leader had its signature. The leader was then paused, voided the block, and the helper signed the replacement.
+Both blocks had the same state and no ack, and only the replacement was ever final. The simulation's checker allowed that only for a block that agrees on a change. It now also allows it, once, if the leader never committed the
+block, the helper's ledger was lost, and the two headers differ only in the hash of the body. A voided block with uploads is as harmless, because it has no ack, but the checker would still report it.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{Batch, Chain};
-use duet_protocol::{BlockHeader, CosignedHeader, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes};
+use duet_protocol::{
+    BlockHeader, CosignedHeader, Digest, Round, SignedVersion, UploadId, Version, encode_list, hash_bytes,
+};
 
 use super::Upload;
 use crate::topology::Topology;
@@ -16,11 +18,41 @@ pub struct ChainChecker {
     pub blocks: Vec<(BlockHeader, Duration)>,
     batches: BTreeMap<Round, Vec<Arc<Batch>>>,
     pub open_round: Round,
+    /// The highest block that the leader has committed.
+    leader_height: u64,
+    /// The block that only the helper had committed when it lost its ledger. The leader may still void it.
+    forgotten_height: Option<u64>,
 }
 
 impl ChainChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, blocks: Vec::new(), batches: BTreeMap::new(), open_round: Round(0) }
+        Self {
+            topology,
+            blocks: Vec::new(),
+            batches: BTreeMap::new(),
+            open_round: Round(0),
+            leader_height: 0,
+            forgotten_height: None,
+        }
+    }
+
+    pub fn observe_leader_height(&mut self, height: u64) {
+        self.leader_height = self.leader_height.max(height);
+    }
+
+    pub fn observe_helper_ledger_loss(&mut self) {
+        self.forgotten_height = Some(self.blocks.len() as u64).filter(|&height| height > self.leader_height);
+    }
+
+    /// Takes the helper's `head` in place of a forgotten block, if neither acks an upload and only their bodies differ.
+    pub fn observe_replacement(&mut self, head: &CosignedHeader) {
+        let Some((header, _)) = self.blocks.last_mut() else { return };
+        let is_voidable = self.forgotten_height == Some(header.height) && header.height > self.leader_height;
+        let has_same_effect = *header == BlockHeader { body_hash: header.body_hash, ..head.header.clone() };
+        if is_voidable && has_same_effect && header.ack_root == Digest::default() {
+            head.verify(&self.topology.deployment).expect("P4: both operators signed the block");
+            (*header, self.forgotten_height) = (head.header.clone(), None);
+        }
     }
 
     /// Returns the batches of the head of `chain`, if that block is new.

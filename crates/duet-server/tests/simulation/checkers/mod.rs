@@ -66,7 +66,7 @@ pub struct Checkers {
 }
 
 /// A block that agrees on a change, and that only the helper has committed. The helper stores no approval, so after the
-/// loss of its ledger it signs that block's replacement. No other block may ever be replaced.
+/// loss of its ledger it signs that block's replacement. No other block that has an effect may ever be replaced.
 struct UncommittedAgreement {
     chain: Chain,
     commit_time: Duration,
@@ -101,6 +101,11 @@ impl Checkers {
             }
             return;
         }
+        match (party, chain.get_head()) {
+            (Party::Leader, _) => self.chain.observe_leader_height(chain.get_height()),
+            (Party::Helper, Some(head)) => self.chain.observe_replacement(head),
+            (Party::Helper, None) => {}
+        }
         let next_height = self.chain.blocks.len() as u64 + 1;
         let is_helpers_next_block = party == Party::Helper && chain.get_height() == next_height;
         if let Some(agreement) = self.uncommitted_agreement.take_if(|_| chain.get_height() >= next_height) {
@@ -130,6 +135,9 @@ impl Checkers {
     }
 
     pub fn observe_ledger_loss(&mut self, party: Party) {
+        if party == Party::Helper {
+            self.chain.observe_helper_ledger_loss();
+        }
         if let Some(agreement) = &mut self.uncommitted_agreement {
             agreement.is_ledger_lost |= party == Party::Helper;
         }
