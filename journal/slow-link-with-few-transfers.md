@@ -23,3 +23,8 @@ for the slow one too, which triples into the limit of the slow one's lease. The 
 
 Breaking the tie by a missed build was not tried: the healthy reader misses its build as often, and its accumulator would move to the slow worker. The fast transfers of each worker in the same publication would
 tell them apart.
+
+## A link that has never answered
+
+Keeping the lease had a cost. When every worker's name led to an old address, each link took about 2 s to find its route, and those searches overlapped. In 9 of 60 runs of
+`workers_whose_names_lead_to_their_old_addresses_stay_in_service`, one worker's consecutive waits added up to a missed lease. A transfer now counts as slow only on a link that has answered before.

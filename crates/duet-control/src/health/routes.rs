@@ -139,6 +139,12 @@ impl RouteSelector {
             && link.answer_time.is_some_and(|time| now < time + TIMING.link_report_lifetime)
     }
 
+    /// Returns whether `id` has ever answered, and its direct route is not known to be late or broken.
+    pub fn is_proven(&self, id: WorkerId) -> bool {
+        let link = self.get_link(id);
+        link.state.is_working() && link.answer_time.is_some()
+    }
+
     /// Returns the number of links whose direct route does not work.
     pub fn count_faulty_links(&self) -> usize {
         self.links.values().filter(|link| !link.state.is_working()).count()

@@ -57,7 +57,8 @@ impl Network {
     /// Returns the transfers since the last call. A link that answers no pings is not slow: its calls take another route.
     pub(crate) fn take_transfers(&self) -> Vec<Transfer> {
         let mut transfers = self.transfers.take_transfers();
-        transfers.iter_mut().for_each(|transfer| transfer.is_slow &= self.is_link_working(transfer.source));
+        let routes = self.own_routes.borrow();
+        transfers.iter_mut().for_each(|transfer| transfer.is_slow &= routes.is_proven(transfer.source));
         transfers
     }
 }
