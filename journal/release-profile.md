@@ -39,3 +39,13 @@ Not tried: finding which calls lose their inlining without LTO. Marking them cou
 The check for misaligned vector moves assumed that the stack pointer is always aligned. With 4 codegen units a few leaf functions keep it 8 bytes off, correctly, and
 the check reported 115 moves. It now reads the stack's depth from the unwind tables, so it also covers negative offsets and needs no symbols. It passes 133,884 moves,
 and finds a planted one.
+
+## Staying under 50 MB
+
+Ranges, deltas, the changing catalog and Parquet brought the program to 51.5 MB. Each option was built once, on 32 busy Zen 5 hyperthreads. Their effect on the servers' speed was not measured.
+
+| Option | Program | Build |
+|---|---|---|
+| 2 codegen units everywhere | 48.3 MB | 364 s |
+| 1 unit for the dependencies and three small crates, two of those optimized for size, and 2 units for `duet-sim` | 49.8 MB | 223 s, at the same time |
+| **Chosen:** also 1 unit for `duet-sim`, and the parsers of arguments, Parquet and regular expressions optimized for size | 49.0 MB | |
