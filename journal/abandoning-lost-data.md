@@ -2,7 +2,7 @@
 
 **Problem.** The loss of four disks could stop a deployment for good: a version needs every listed segment and every shard of its predecessor, and two old ledgers sign
 nothing while a worker knows a later ack. The only remedy was a new deployment, which resets every phone. Three expected failures showed it. No node can decide to go on by itself,
-because [a lost disk looks like a stopped one](lost-list-is-never-final.md).
+because [a lost disk looks like a stopped one](bugs/lost-list-is-never-final.md).
 
 **Decision.** `duet abandon` is a co-signed change that applies in its own block. The approval names only the lost files. What happens to the rounds follows from the chain at that block,
 so both administrators approve the same bytes while uploads continue. The options below were compared by reasoning, and only the chosen ones were built.

@@ -1,6 +1,6 @@
 # Certificates that do not grow for ever
 
-**Problem.** A certificate named every rotation, in 17 bytes each, so that [a revocation needs no clock and no record](revocation-that-revoked-nothing.md).
+**Problem.** A certificate named every rotation, in 17 bytes each, so that [a revocation needs no clock and no record](bugs/revocation-that-revoked-nothing.md).
 By calculation it exceeded the 64 KiB of a handshake after about 3,850 rotations. Every phone also received that list.
 
 | Option | Result |

@@ -4,15 +4,15 @@
 
 In 0.4.0 each operator chose its retention alone, and both stored what either retained. Two mechanisms followed from that.
 
-**Eviction** let an operator with full disks delete what only the other retained. It took six repairs ([1](eviction-deletes-last-copies.md),
-[2](eviction-left-no-room-for-a-publication.md), [3](eviction-stalled-uploads-repeatedly.md), [4](new-primary-forgot-the-eviction.md),
-[5](returning-worker-restarted-the-eviction.md), [6](full-worker-exhausted-its-reserve.md)), and three bugs were still open. An evicted version was lost
-with two disks, and both [a recovery](recovery-forgets-the-eviction.md) and a restore of the coordinators forgot the eviction, which stopped acks for 27 to 45 s.
+**Eviction** let an operator with full disks delete what only the other retained. It took six repairs ([1](bugs/eviction-deletes-last-copies.md),
+[2](bugs/eviction-left-no-room-for-a-publication.md), [3](bugs/eviction-stalled-uploads-repeatedly.md), [4](bugs/new-primary-forgot-the-eviction.md),
+[5](bugs/returning-worker-restarted-the-eviction.md), [6](bugs/full-worker-exhausted-its-reserve.md)), and three bugs were still open. An evicted version was lost
+with two disks, and both [a recovery](bugs/recovery-forgets-the-eviction.md) and a restore of the coordinators forgot the eviction, which stopped acks for 27 to 45 s.
 Testers, which were language models, found them.
 
 **Missing versions.** What a policy had deleted was known only to its operator's log. A ledger that had lost its log therefore looked at the workers' files,
 and declared a version missing if no running worker had it. That is wrong whenever the holders are down, and
-[no rule can tell the two cases apart](stopped-workers-made-lists-count-as-deleted.md).
+[no rule can tell the two cases apart](bugs/stopped-workers-made-lists-count-as-deleted.md).
 
 Both have one cause: the set of retained versions was not part of the co-signed state.
 

@@ -17,7 +17,7 @@ leak to an operator that follows it, and no way for a phone to change more rows.
 | 1 | High | A withheld upload of 0.2.2 is exposed by the checksums of a later round. | Fixed as proposed below |
 | 2 | Medium | An error message gives the other operator the hash of a partial sum. | Fixed as proposed below |
 | 3 | Medium | A leader can still mark one phone's rows, through a published version. | Open; in the threat model |
-| 4 | Low | The multiset hash does not resist chosen inputs. | [Fixed](multiset-hash-had-no-key.md) |
+| 4 | Low | The multiset hash does not resist chosen inputs. | [Fixed](bugs/multiset-hash-had-no-key.md) |
 | 5 | Low | One round can get two draws of noise during the upgrade. | Open; in the changelog |
 | 6 | Low | The documented probability that a wrapped row passes was too small. | Corrected |
 

@@ -25,7 +25,7 @@ The new penalty helps a baseline too. Against biases that use it, the model was 
 **What is left.** The third cause is open. In `training_with_200_rounds_an_epoch_beats_biases_alone`, rounds of 5 phones send 52,323 first contributions for 156,520 ratings.
 The model's biases alone give 0.867, the whole model 0.850 and the baseline 0.840. Of 23 variants of the steps, the decay and the penalties, none was below 0.849.
 
-[Calibrating the biases](predictions-trusted-every-bias.md) narrows the gap on public data, but not in that test.
+[Calibrating the biases](bugs/predictions-trusted-every-bias.md) narrows the gap on public data, but not in that test.
 
 | RMSE at 200 rounds an epoch | Before | Calibrated | Biases alone |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Recycling blob files
 
-Version 0.4.0 removed this, because it [kept deleted uploads on the disk](deleted-uploads-stayed-on-disk.md).
+Version 0.4.0 removed this, because it [kept deleted uploads on the disk](bugs/deleted-uploads-stayed-on-disk.md).
 
 ## The problem
 

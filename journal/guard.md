@@ -1,6 +1,6 @@
 # The plausibility guard
 
-This describes the first design. The guard no longer reverses by history: see [the reason](reversed-honest-ratings.md).
+This describes the first design. The guard no longer reverses by history: see [the reason](bugs/reversed-honest-ratings.md).
 
 ## Problem
 

@@ -12,7 +12,7 @@ A worker holds one lease for each kind of work, not for each task, because a que
 
 | Option for transfers | Result |
 |---|---|
-| A periodic probe | [Tried earlier](slow-link-delayed-every-round.md). It cordoned four or five of six equally slow workers. |
+| A periodic probe | [Tried earlier](bugs/slow-link-delayed-every-round.md). It cordoned four or five of six equally slow workers. |
 | Only the leases of builds | Not enough, by reasoning: all builds wait for the slow worker's accumulator, so none is behind its peers. |
 | Each worker's total throughput | Rejected by reasoning: a healthy worker that waits only for the slow one has the lowest of all. |
 | The time for which a link is busy | Rejected by reasoning: the source of a large repair is busy for minutes. |

@@ -19,7 +19,7 @@ deviating leader sent to the helper. Stopping at every error would let the leade
 
 A commit now holds the whole co-signed header. In format 1 it held only the signature, which does not say which block it is for. There
 a commit that fails is harmless if its signature is one that the replay has already seen, and otherwise the next entries decide. If only the
-very last block diverges, the replica [goes on from the block before it](inexact-replay-of-format-1.md).
+very last block diverges, the replica [goes on from the block before it](bugs/inexact-replay-of-format-1.md).
 
 A restored snapshot is checked against its head's signatures, the running hashes and the records' hash chain. Checking each record's
 signatures too was the first plan, but that takes about 50 s for 434,000 records, against 0.4 to 0.8 s for the whole restore.

@@ -34,7 +34,7 @@ showed. If the primary is among those heard, its log sets the floor. Otherwise t
 A follower with a live primary refuses the fence; any other peer may cause one election.
 Likewise a silent candidate may hold a
 forgotten vote. A vote is discarded unless the voter reports its term within 2 s of the request, and the member waits that
-out. The rule also needs [one process for each index](moved-coordinator.md).
+out. The rule also needs [one process for each index](bugs/moved-coordinator.md).
 
 *Why an empty disk counts in case 1.* Otherwise one wiped disk plus one restart would stop a group of 3 for good. An
 empty disk is only the oldest possible copy, so counting it assumes nothing beyond the fault model. The cost: if one disk
@@ -83,7 +83,7 @@ number in the running group, and joins it. A copy that is older than two recover
 - **Elections never ended on slow disks.** With 500 or 900 ms added to each `fdatasync` (through `LD_PRELOAD`), 6 of 6
   runs had no primary after 90 s: an election needs four syncs in sequence, and timed out after 400 to 800 ms. Longer
   timeouts would slow every failover. Now a member does not campaign for four times as long as its last vote took to
-  write, and 6 of 6 runs passed. Syncs of 2 s or more needed [another fix](slow-syncs-elect-no-primary.md).
+  write, and 6 of 6 runs passed. Syncs of 2 s or more needed [another fix](bugs/slow-syncs-elect-no-primary.md).
 - **A primary without a quorum kept a follower from voting.** In a group of 5 with one member down, a primary that
   reached only one follower blocked the other three; the test was stopped after 25 s. openraft's
   `quorum_loss_probe_interval` addresses this, but goes silent after one missed lease (0.8 s), so it would turn short

@@ -8,7 +8,7 @@ A phone counts itself in a row once. A restore to an earlier version lowered the
 
 | Option | Result |
 |---|---|
-| Phones count themselves again | Tried twice ([raters-that-are-not-counted-again.md](raters-that-are-not-counted-again.md)). A second contribution to a rare row identifies the phone. |
+| Phones count themselves again | Tried twice ([raters-that-are-not-counted-again.md](bugs/raters-that-are-not-counted-again.md)). A second contribution to a rare row identifies the phone. |
 | The command rescales the rows to the latest counts | The two administrators run it at different versions, so their approvals differ, and uploads before the restore would still be lost. |
 | The builder rescales, by a flag in the approval | Changes the ledger's format, and every reader of a part needs the approval and the settings. |
 | The builder rescales, by a field in the part | Chosen. The approval already commits to the part's hash, stored parts keep their meaning, and the auditor and the simulator apply a part with the same function. |

@@ -7,7 +7,7 @@
 | What was lost | Now |
 |---|---|
 | The RMSE limit of 1.005 after a forged hit in a cluster | `a_cluster_recovers_from_a_forged_hit_within_5_rounds` is an expected failure. The ratio is 1.047, because a plausible hit is not reversed. |
-| That limit after a faulty upload, which was checked only in plaintext | `a_cluster_recovers_from_a_faulty_upload_within_5_rounds` runs a cluster. The ratio is 1.018 before the reversal, where more than 1.01 is required, and 1.001 at the end. The test of the upload with the forged hit requires more than 1.1, which was 1.2 before [predictions were calibrated](predictions-trusted-every-bias.md). |
+| That limit after a faulty upload, which was checked only in plaintext | `a_cluster_recovers_from_a_faulty_upload_within_5_rounds` runs a cluster. The ratio is 1.018 before the reversal, where more than 1.01 is required, and 1.001 at the end. The test of the upload with the forged hit requires more than 1.1, which was 1.2 before [predictions were calibrated](bugs/predictions-trusted-every-bias.md). |
 | A signed epoch in `the_helper_signs_no_epochs_faster_than_its_own_clock` | The test waits for `EPOCH_DURATION`, during which a new primary refuses every advance. It then requires a signed epoch, and accepts only the refusal of an early one. |
 | The retention of a recovered helper's lists | Both operators' workers must serve them. In the test of the copied records, the leader's list files are removed, so that the helper cannot copy them back. |
 | `duet recover` at the only intact ledger | `recovery_is_refused_unless_the_other_operator_has_the_ledger` runs it, and the acked upload must survive. |

@@ -18,7 +18,7 @@ the same answer. A final answer is false in the second, and a timeout only selec
 
 A log of every disk that ever held a list was rejected without a trial. It would decide only the case in which all those disks run and have each lost the file, which is the case of the test.
 It would not decide the loss of disks, nor any list from before an upgrade, a restore or a recovery. It would also need a record for each lost list, and a commit before a new disk stores one.
-Only an administrator knows that a disk will not return, and states that with [`duet abandon`](abandoning-lost-data.md).
+Only an administrator knows that a disk will not return, and states that with [`duet abandon`](../abandoning-lost-data.md).
 
 **Tests.** `a_retry_gets_a_final_answer_after_every_copy_of_its_list_is_lost` runs that command.
 `a_retry_gets_no_final_answer_while_the_last_holder_of_its_list_is_down` passes, and failed with the attempt.

@@ -20,7 +20,7 @@ current directories back. Most disks of the current group are missing, and only 
 | The same, if the newer group's log contains the other logs | Not implemented. It excludes the old copy but not the second history, and cannot be checked once the log is compacted. |
 | Follow the majority's group | Not implemented. It discards every commit since the recovery, in both histories. |
 
-Two restored disks within one group [lose such entries too](raft-restart.md#the-restart-rule), but there nothing shows the restore. Here the group IDs do.
+Two restored disks within one group [lose such entries too](../raft-restart.md#the-restart-rule), but there nothing shows the restore. Here the group IDs do.
 
 **Test.** `coordinators_that_are_restored_from_before_and_after_a_recovery_elect_a_primary` is expected to fail. `minority_of_a_recreated_group_elects_no_primary_without_a_request` runs the second history,
 and failed with the first rule.

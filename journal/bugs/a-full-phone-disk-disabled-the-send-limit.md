@@ -15,7 +15,7 @@ A second tester that is a language model showed two worse faults on real process
 **Fix.** The count also has [a small file of its own](cancelled-calls-escaped-the-send-limit.md), which is overwritten in place. A session creates it before it fills the outbox.
 
 **If that write fails too,** as it can on a file system that copies on write, the call stores the count in the state or sends nothing. That was first left open, because only an ack frees the
-outbox. But a disk without room for 64 bytes has none for the ack's write either, and since the [signed expiry](signed-expiry.md) an upload that waits too long loses nothing.
+outbox. But a disk without room for 64 bytes has none for the ack's write either, and since the [signed expiry](../signed-expiry.md) an upload that waits too long loses nothing.
 
 **Tests.** `the_calls_of_a_phone_that_cannot_replace_its_state_share_max_sent_bytes`, `a_phone_that_cannot_store_its_pending_count_runs_a_session` and
 `the_calls_of_a_reopened_phone_with_a_full_disk_share_max_sent_bytes`.

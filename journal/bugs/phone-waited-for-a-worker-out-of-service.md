@@ -1,6 +1,6 @@
 # A phone waited for a worker that was out of service
 
-**Found by** a language model that read the code, while it looked for the cause of a [fetch of 12.4 s](failure-detector.md#left). That cause is still unknown.
+**Found by** a language model that read the code, while it looked for the cause of a [fetch of 12.4 s](../failure-detector.md#left). That cause is still unknown.
 
 **How it showed.** A worker that answered pings but not the request kept a phone waiting for all of `response_timeout`, although its operator had cordoned it.
 

@@ -11,6 +11,6 @@ That passed the test. A tester that is a language model then gave all six worker
 In three of four runs, four or five of them were cordoned in turn, and rounds took 26 to 48 s. Version 0.3.0 cordoned none, and took 21 to 28 s.
 The probe waited behind the worker's own sums and shards, so it measured the queue and not the link, and the idle workers set the median.
 
-**Fix.** The callers time their real transfers, and the primary compares the workers' bytes ([leases](leases.md)).
+**Fix.** The callers time their real transfers, and the primary compares the workers' bytes ([leases](../leases.md)).
 
 **Test.** `a_worker_with_a_slow_network_card_delays_no_round` and `workers_whose_network_cards_are_all_slow_are_not_cordoned`.

@@ -19,6 +19,6 @@ One pair of runs shared the cores of a busy machine, in debug builds. They used 
 
 **Cost.** Those two rounds take 9 AES blocks for each row and key instead of 5, and up to 16 MiB more for each accumulator, as later rounds of such a catalog already could.
 
-**Later.** A larger catalog first kept 8 bits, and now starts at 16 too ([correcting-wraps.md](correcting-wraps.md)). In any catalog, a row beyond 16 bits needs a widened pass.
+**Later.** A larger catalog first kept 8 bits, and now starts at 16 too ([correcting-wraps.md](../correcting-wraps.md)). In any catalog, a row beyond 16 bits needs a widened pass.
 
 **Test.** `the_first_two_rounds_need_no_widened_pass`.

@@ -11,7 +11,7 @@ counted unread. The mark was only in memory.
 
 **Fix.** A failed read is evidence of `disk_failed`, and the probes read back what they write. For 60 s after a failed read, and whenever it
 replaces a damaged copy, a write counts only if it reads back from the device. That also holds while the operator cannot spare the worker.
-An empty marker file keeps the mark across restarts. Unlike the rename that [Damaged copies](damaged-copies.md) rejected, it cannot race
+An empty marker file keeps the mark across restarts. Unlike the rename that [Damaged copies](../damaged-copies.md) rejected, it cannot race
 with a write of the blob.
 
 **Cost.** Two bad sectors that are found 2 to 4 s apart cordon a worker for a few seconds. The marker is a new kind of file, which older

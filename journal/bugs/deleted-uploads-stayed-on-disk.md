@@ -14,7 +14,7 @@ failed removal. Blobs whose deletion failed are examined every second.
 **Cost.** Each failed write leaves a small task until the disk works again.
 
 **Two more causes**, from reviewers that are language models. Every deleted file stayed for up to 90 s as a spare file. Files are now unlinked at once, which gives up the
-[gain of recycling](file-recycling.md). And a read while the volume was detached made the store forget the file. Such a file is now examined again until the directory exists.
+[gain of recycling](../file-recycling.md). And a read while the volume was detached made the store forget the file. Such a file is now examined again until the directory exists.
 
 **Tests.** `a_temporary_file_is_deleted_after_a_time_in_which_the_directory_could_not_be_changed`, `a_deleted_segment_leaves_the_disk_within_30_seconds` and
 `a_file_that_was_read_while_its_volume_was_detached_stays_listed` in `duet-server`.

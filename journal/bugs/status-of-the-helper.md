@@ -28,6 +28,6 @@ to a complete body count as failures. Both operators show a refusal once failure
 failure. They also show one while an operator has no model in memory. Workers are told neither, so neither refuses an upload.
 
 **Cost.** Workers' reports and the primaries' statuses have one more field each. A fault of unknown cause showed only while uploads failed at least every 10 s,
-and a helper that refused every token looked like a fault of the phones. [A later design](status-evidence.md) shows both.
+and a helper that refused every token looked like a fault of the phones. [A later design](../status-evidence.md) shows both.
 
 **Tests.** Those in the simulation's `status.rs` and in `outcomes.rs`, and `uploads_are_reported_as_refused_while_no_worker_has_a_shard_of_the_model`.

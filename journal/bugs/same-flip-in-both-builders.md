@@ -1,6 +1,6 @@
 # Both operators signed a shard with the same flipped bit
 
-**Found by** the independent check of [verification.md](verification.md), which a language model wrote.
+**Found by** the independent check of [verification.md](../verification.md), which a language model wrote.
 
 **How it showed.** One builder at each operator flipped the same bit of its shards, and the wrong version was co-signed.
 

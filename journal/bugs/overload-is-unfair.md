@@ -6,7 +6,7 @@
 
 **Cause.** A worker kept no record of whom it refused, so a retry competed with new requests on equal terms.
 
-**Fix.** A worker remembers the first refusal of up to 65,536 devices. The wait since then gives one request a [priority](../docs/phone-network.md#overload), which
+**Fix.** A worker remembers the first refusal of up to 65,536 devices. The wait since then gives one request a [priority](../../docs/phone-network.md#overload), which
 raises its limits. Nothing is reserved for a particular device, so one that never returns delays no other. The phone is unchanged.
 
 **Tried, and removed.** Up to 3 s more backlog, for uploads too. At four times the capacity of a cluster on a busy machine, 60 of 3,000 phones then ended with their
@@ -23,4 +23,4 @@ each refusal, when the cluster can least afford it. So the phone now carries the
 The price is that a worker cannot tell a used ticket: a modified client keeps its priority for 20 minutes. It gains at most 2 s of backlog, within its four requests at a worker.
 
 **Tests.** `a_refused_device_is_admitted_before_later_ones` for the memory, and `a_refused_device_has_priority_at_every_worker` for the backlog.
-The change to tickets removed three tests of the table, which a review by a language model found. They now test tickets, and two of their cases are [expected failures](../KNOWN_ISSUES.md#other-promises).
+The change to tickets removed three tests of the table, which a review by a language model found. They now test tickets, and two of their cases are [expected failures](../../KNOWN_ISSUES.md#other-promises).

@@ -1,6 +1,6 @@
 # The replay of a log of format 1 is inexact
 
-**Found in** the project's own records ([ledger-rules.md](ledger-rules.md)). It has not been seen on a cluster.
+**Found in** the project's own records ([ledger-rules.md](../ledger-rules.md)). It has not been seen on a cluster.
 
 **Cause.** Format 1 logged commands without validation, and a commit holds only a signature.
 

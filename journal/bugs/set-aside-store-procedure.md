@@ -7,6 +7,6 @@ follower's, with 150 of 151 blocks. By then the procedure had emptied the other 
 
 **Cause.** `docs/operations.md` assumed one set-aside store that is recent enough, and did not say to keep the other directories.
 
-**Fix.** [The procedure](../docs/operations.md#a-ledger-that-may-be-out-of-date) first copies every coordinator's directory, and then tries each set-aside store of either operator.
+**Fix.** [The procedure](../../docs/operations.md#a-ledger-that-may-be-out-of-date) first copies every coordinator's directory, and then tries each set-aside store of either operator.
 
 **Test.** None in the repository, because only the document changed.

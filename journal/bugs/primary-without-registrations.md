@@ -26,6 +26,6 @@ follower has more impairments. Only workers without a session test their links, 
 The expected failure is `a_new_primary_hands_over_if_one_of_two_workers_cannot_register`. By calculation, it also stays if more than about 300
 workers have all been restarted and none has registered since, because their check-ins then outnumber their bulk check-ins.
 
-[One check-in](leadership.md#one-check-in-in-place-of-two) has since replaced the bulk check-ins.
+[One check-in](../leadership.md#one-check-in-in-place-of-two) has since replaced the bulk check-ins.
 Three properties were lost with them: a primary stays while any registration arrives, no handover is reversed, and a repeated one waits for a
 registration's timeout. Each is now an expected failure in `duet-control`.

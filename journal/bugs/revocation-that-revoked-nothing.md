@@ -19,7 +19,7 @@ An open connection is now verified as of its certificate's last valid second. No
 
 ## Costs
 
-- A certificate grows by 17 bytes with each rotation, [up to 128](bounded-certificates.md), and the revocation list by three entries.
+- A certificate grows by 17 bytes with each rotation, [up to 128](../bounded-certificates.md), and the revocation list by three entries.
 - Phones know only the revocation list. They accept a worker's certificate that no file of the administrator records, unless it is passed to `duet revoke`.
 - After a rotation from a backup that is older than the last revocation, nodes with the old file refuse new connections of
   nodes with the new one until they get their own, unless the profile or the deployment file has that revocation.

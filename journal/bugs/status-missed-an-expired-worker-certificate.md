@@ -6,6 +6,6 @@
 
 **Cause.** Connections between nodes outlive a certificate. A phone's failed handshake is no failed upload, and a worker does not report its expiry to the primary.
 
-**Fix.** Each worker reports whether its certificate has expired by the operator's agreed time. See [what the status can know](status-evidence.md).
+**Fix.** Each worker reports whether its certificate has expired by the operator's agreed time. See [what the status can know](../status-evidence.md).
 
 **Test.** `an_expired_certificate_of_the_leaders_workers_shows_as_a_refusal`.
