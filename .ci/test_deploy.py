@@ -18,7 +18,7 @@ MANIFESTS = [
 ]
 JOBS = [document for document in MANIFESTS if document["kind"] == "Job"]
 NETWORK_VARIABLES = next(document["data"] for document in MANIFESTS if document["kind"] == "ConfigMap")
-OPERATIONS = (ROOT / "docs/operations.md").read_text()
+OPERATIONS = (ROOT / "docs/reference/operations.md").read_text()
 # The files that the documented commands put into each ConfigMap and Secret.
 OBJECT_FILES = {
     name: {Path(path).name: path for path in re.findall(r"--from-file=(\S+)", options)}

@@ -147,5 +147,5 @@ def test_prometheus_scrapes_the_documented_metrics(directory):
         scraped = {result["metric"]["__name__"] for result in query('{__name__=~"duet_.*"}')}
 
     assert set(re.findall(r"duet_\w+", (directory / "alerts.yml").read_text())) <= scraped
-    documented = set(re.findall(r"`(duet_\w+)`", (ROOT / "docs/monitoring.md").read_text()))
+    documented = set(re.findall(r"`(duet_\w+)`", (ROOT / "docs/reference/monitoring.md").read_text()))
     assert documented == {re.sub("_(bucket|count|sum)$", "", name) for name in scraped}

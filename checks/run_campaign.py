@@ -11,7 +11,7 @@ from pathlib import Path
 
 from scenarios import create_scenarios
 
-# Three times the longest delay that docs/promises.md gives for any fault.
+# Three times the longest delay that docs/design/promises.md gives for any fault.
 MAX_STALL_SECONDS = 30
 
 

@@ -2,7 +2,7 @@
 
 In 0.2.2 a phone read its rows out of the answer unchecked. One flipped bit in a worker's table gave phones wrong rows, and
 either operator could XOR a mark into one answer and find that phone's rows in the sum. An answer had 95,744 bytes, and each
-worker kept two exact tables of 544 MB. [docs/fetch.md](../docs/fetch.md) specifies what replaced it.
+worker kept two exact tables of 544 MB. [docs/reference/fetch.md](../docs/reference/fetch.md) specifies what replaced it.
 `fetch-kernel.md` describes the kernel of 0.2.2, whose bit matrices remain. `zen3-kernels.md` has the later changes to the scan.
 
 The limits at 2,000,000 rows were 60,000 received bytes a session, no larger request, 600 MB of a worker's memory, and about

@@ -5,7 +5,7 @@ Commit `def0491` is the first version that ran a whole private round. Later vers
 ## Before 0.1.0
 
 The two versions ran alternately, three times each, with the machine and method of
-[docs/performance.md](../docs/performance.md#the-whole-cluster), and every check passed. The scenarios are
+[docs/reference/performance.md](../docs/reference/performance.md#the-whole-cluster), and every check passed. The scenarios are
 `saturated-200k.toml` and `saturated-2m.toml` in `benchmarks/scenarios/`. Cells list the runs in order, or their range.
 The third runs at 2,000,000 rows used `--record`.
 
@@ -156,7 +156,7 @@ the handling of broken links, were worse at 2,000,000 rows. `7ee8973` gave 3.87,
 2.85, 3.19 and 3.06, and `cf12d50` gave 4.12, 3.86 and 3.98 against 3.08, 3.24 and 2.96. The median of all nine is 3.98, or 4.3 times the
 floor, against 3.06. The update kernel's nine times at that size were 22.9 to 25.1 ns, and once 29.1.
 
-The method of these sections is that of `docs/performance.md` at commit `0af3a38`, which also has the old kernels' figures and
+The method of these sections is that of `docs/reference/performance.md` at commit `0af3a38`, which also has the old kernels' figures and
 their roofline.
 
 ## Narrow evaluation
@@ -188,7 +188,7 @@ the phones, two rounds of 2,000 gave 9.5, 10.0 and 9.7. `benchmarks/measure-comm
 
 ## After the work on the kernels, I/O and publication
 
-Commit `502af36` alternated with 0.2.2 (`0af3a38`) on the Zen 3, with the method of `docs/performance.md`, and every check passed. The virtual CPUs waited for under 0.1% of the
+Commit `502af36` alternated with 0.2.2 (`0af3a38`) on the Zen 3, with the method of `docs/reference/performance.md`, and every check passed. The virtual CPUs waited for under 0.1% of the
 time, but the host's speed still rose by a quarter. Version 0.2.2 ran under `benchmarks/measure-baseline`, with rounds of about the same duration: 7,000 phones
 against 20,000 at 2,000,000 rows, and 8,000 against 15,000 at 200,000.
 

@@ -1,7 +1,7 @@
 # The coordinators' throughput
 
 There are two questions. Can the coordinators take 50,000 uploads a second? And how little CPU does the leader's primary
-need when it has one slow core and 430 workers? [docs/coordinator-capacity.md](../docs/coordinator-capacity.md) has the
+need when it has one slow core and 430 workers? [docs/reference/coordinator-capacity.md](../docs/reference/coordinator-capacity.md) has the
 current figures. Every figure below is one run of `duet bench-ledger`.
 
 ## The profile

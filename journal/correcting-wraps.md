@@ -1,6 +1,6 @@
 # Correcting wrapped lanes
 
-[docs/totals.md](../docs/totals.md#corrected-rows) describes the result, and derives the probability of a wrong row.
+[docs/design/totals.md](../docs/design/totals.md#corrected-rows) describes the result, and derives the probability of a wrong row.
 
 ## The problem
 

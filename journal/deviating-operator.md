@@ -1,7 +1,7 @@
 # One deviating operator
 
 The threat model of 0.2.2 listed six ways in which one operator could learn a phone's rows. Four are now defended, within the limits that
-[threat-model.md](../docs/threat-model.md) gives. Two have no small fix. A language model designed and tested all of this.
+[threat-model.md](../docs/design/threat-model.md) gives. Two have no small fix. A language model designed and tested all of this.
 
 ## Each deviation, before and after
 

@@ -27,7 +27,7 @@ deviation 1, and 2 one-thread workers for each operator, on 3 hyperthreads of a 
 
 ## Coded words
 
-A list has 352 words because cuckoo hashing needs slack, but at most 300 carry information. [docs/keys.md](../docs/keys.md#coded-lists) specifies the code that omits 48.
+A list has 352 words because cuckoo hashing needs slack, but at most 300 carry information. [docs/reference/keys.md](../docs/reference/keys.md#coded-lists) specifies the code that omits 48.
 
 | Option | Verdict |
 |---|---|

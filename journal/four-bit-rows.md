@@ -1,7 +1,7 @@
 # Rows of 4 bits
 
 The first pass is over half of the servers' CPU time, and it is near its roofline, so only fewer AES blocks could shorten it. Under the ranking rule every lane of a contribution is -1 or 1,
-and most rows get few contributions in a round. [docs/totals.md](../docs/totals.md#rows-of-4-bits) describes the result.
+and most rows get few contributions in a round. [docs/design/totals.md](../docs/design/totals.md#rows-of-4-bits) describes the result.
 
 Times are nanoseconds for each key and row at 2,000,000 rows, on an Intel Xeon (Emerald Rapids) whose hyperthreads other jobs kept busy. Variants ran at once on one CPU and measured their own CPU time, which repeats within about 2%.
 

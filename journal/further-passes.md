@@ -1,6 +1,6 @@
 # Dividing a further pass
 
-[docs/totals.md](../docs/totals.md#passes) describes the result.
+[docs/design/totals.md](../docs/design/totals.md#passes) describes the result.
 
 ## 33 seconds in `Sums`
 

@@ -46,7 +46,7 @@ an epoch. Below that a frequent row could not reach 13 reliably, so the limit st
 
 ## What remains
 
-`docs/guard.md` has the measurements. The target was that one device raises RMSE by less than 1%. Every forgery of the earlier tables is now rejected, and values at the limits cost at most 0.2%. A forgery that is tuned to what the check admits, on the rarest rows, misses the target:
+`docs/design/guard.md` has the measurements. The target was that one device raises RMSE by less than 1%. Every forgery of the earlier tables is now rejected, and values at the limits cost at most 0.2%. A forgery that is tuned to what the check admits, on the rarest rows, misses the target:
 1.1% on goodbooks-10k and 2.2% on MovieLens 100K after 8 uploads. Rare rows never get repeats, so nothing corrects them, and the damage grows with further epochs.
 
 The worst one lowers the count, which is the divisor. The check tests that lane with random signs, so it admits -4 as readily as 4. Summing it without signs, as for the activity lane, would reject that upload and leave 0.99% and 1.47%. That is not built.

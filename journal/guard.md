@@ -6,7 +6,7 @@ This describes the first design. The guard no longer reverses by history: see [t
 
 In 0.2.2, one upload of large values to the 300 most popular rows of goodbooks took test RMSE from 0.829 to 1.465 for good. A proof of bounded values
 would add more bytes than the upload has, and would not stop forged counts within the bounds. So the operators test the public sums.
-Figures below are the excess of test RMSE over the clean run's, 5 rounds after the upload. `docs/guard.md` has the final ones.
+Figures below are the excess of test RMSE over the clean run's, 5 rounds after the upload. `docs/design/guard.md` has the final ones.
 
 ## Limits that fail at once must follow from the rule
 

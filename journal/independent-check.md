@@ -1,7 +1,7 @@
 # The independent check under saturating load
 
 The problem: `checks/` could read only a simulation on one machine, and knew nothing of worker roles or operator updates. A model that had written none
-of the servers compared it with `docs/promises.md`.
+of the servers compared it with `docs/design/promises.md`.
 
 | Gap | Change |
 |---|---|

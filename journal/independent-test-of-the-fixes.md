@@ -41,7 +41,7 @@ Not run: the bindings, the differential-privacy mode, a phone with a real outbox
 |---|---|---|
 | A healthy cluster with small rounds said that files "are on no running worker" in 122 of 446 statuses. | The count included the list of a round that was just sealed, and segments whose reports were on their way. | 0 of 476. `a_new_segment_and_the_list_of_a_sealed_round_are_not_unavailable` |
 | An operator whose workers were all dead said that "the other operator's workers cannot connect", for the 35 s that it was watched. | That consequence preceded its cause once the ledgers were synchronized. | `an_operator_that_has_lost_every_worker_does_not_name_the_other_as_the_cause` |
-| `docs/privacy.md` said that a phone does not send its rare rows again after a change. | The text preceded the signed expiry. | Corrected |
+| `docs/design/privacy.md` said that a phone does not send its rare rows again after a change. | The text preceded the signed expiry. | Corrected |
 | A session that started at once after a command had printed "it is published" failed with `expired`, four times. | The workers still served the preceding version. | Unchanged. The next session sends the rows. |
 
 A wrong guess: the first script gave each phone 30 ratings and expected 30 counts. Its control failed too, because a session sends one rare row.
@@ -52,7 +52,7 @@ The tester read the changes to the tests of retention, witnesses, changes, train
 
 - **One was weaker than its name.** The deletion of a one-sided upload was to take 30 s "outside an outage", but the test subtracted 10 s from its
   result, and the expected failure for an outage was gone although that behavior is unchanged. The test now states 40 s with a change of primary and 30 s without,
-  and the expected failure is back, as a limit in `docs/promises.md`.
+  and the expected failure is back, as a limit in `docs/design/promises.md`.
 - The tests of reconstruction that enable `--share-damaged-copies` keep their limits, but no longer describe the default. The random seeds run without the option.
 - Only the tests of a phone's history and a third of the seeds turn the limit on listings off. Other tests and seeds keep or lower it.
 - The tests of eviction and of witnesses went with their code. Their promises have tests as strict: no retained version depends on one operator's disks, and no restore

@@ -6,7 +6,7 @@
 plus 1 MB of public data, and keep 95% of an exhaustive scan's NDCG, also outside the most popular 1%.
 
 Figures are NDCG@10 for 2,000 listeners on 200 rotated copies of the Million Song Dataset's model: over all tracks, with no hit in the head, and with the head
-excluded. The exhaustive scan has 0.0887, 0.0530 and 0.0764. The choices were made on the test file; `docs/index.md` has the final figures, for more listeners.
+excluded. The exhaustive scan has 0.0887, 0.0530 and 0.0764. The choices were made on the test file; `docs/reference/index.md` has the final figures, for more listeners.
 
 ## Retrieval
 

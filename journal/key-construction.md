@@ -1,14 +1,14 @@
 # Key construction
 
 A phone must hide up to 300 rows among 2,000,000, send at most 250,000 bytes a round, and cost a server as little as
-possible for each (phone, row). `docs/keys.md` specifies the result. Times here are nanoseconds per (phone, row) on one
+possible for each (phone, row). `docs/reference/keys.md` specifies the result. Times here are nanoseconds per (phone, row) on one
 thread, at 200,000 rows. `update-kernel.md` describes the two machines and the method.
 
 ## One tree instead of buckets
 
 One DPF for each row costs 300 leaf expansions per (phone, row), and DPFs in cuckoo buckets cost 3. One tree with cuckoo
 tables of correction words costs 1, at the price of 4 conditional corrections for each node. `benchmarks/peer-dpf`
-builds the buckets on fss-rs, and is 35 to 67 times slower in the same run on a loaded machine (`docs/performance.md`).
+builds the buckets on fss-rs, and is 35 to 67 times slower in the same run on a loaded machine (`docs/reference/performance.md`).
 fss-rs ties the seed to the output size, which would have meant 34 AES blocks for each node. We gave it
 16-byte seeds and our 17-block leaf instead, so that it is not compared at its worst.
 

@@ -8,7 +8,7 @@ and nothing was late by any rule. A build without a finished peer waited 30 s, a
 ## The design
 
 A worker holds one lease for each kind of work, not for each task, because a queued task makes no progress on a healthy worker either.
-[The architecture](../docs/architecture.md#deadlines) has the rules. Transfers needed the most thought, because a wait has two ends.
+[The architecture](../docs/design/architecture.md#deadlines) has the rules. Transfers needed the most thought, because a wait has two ends.
 
 | Option for transfers | Result |
 |---|---|

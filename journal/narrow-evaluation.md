@@ -2,7 +2,7 @@
 
 Version 0.2.2 expanded 17 AES blocks for each (key, row), and then expanded the tree a second time for the sparsity check.
 That was within 1.7 times of its floor, so tuning could not triple it. Most of those blocks computed the high bytes of
-totals that have none. `docs/keys.md` specifies the key that replaced it, and `update-kernel.md` describes the old kernel.
+totals that have none. `docs/reference/keys.md` specifies the key that replaced it, and `update-kernel.md` describes the old kernel.
 `zen3-kernels.md` has the later changes to the payloads, the check and this kernel.
 
 ## Method

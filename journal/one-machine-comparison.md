@@ -26,7 +26,7 @@ reported family 25, model 1, which is Zen 3. `duet simulate` ran with seed 1, th
 
 The rounds are small because the machine's time was limited. The deviation is not scaled up, because that would cause a widened pass in every round of 0.5.0, which rounds of 200,000 do not have.
 The choice has two effects. Totals are smaller, so more rows are narrow, which favors the ranking rule's 4-bit rows. And the fixed cost of a round is divided among 67 times fewer updates, which dilutes any
-gain for each update. The second effect was not measured apart, so these ratios do not predict [a full round](../docs/scaling.md).
+gain for each update. The second effect was not measured apart, so these ratios do not predict [a full round](../docs/reference/scaling.md).
 
 ## Updates a server CPU-second
 

@@ -1,6 +1,6 @@
 # The pace of the answers to fetches
 
-[docs/phone-network.md](../docs/phone-network.md#overload) describes the result, and [flow-control.md](flow-control.md) the limits that it builds on.
+[docs/reference/phone-network.md](../docs/reference/phone-network.md#overload) describes the result, and [flow-control.md](flow-control.md) the limits that it builds on.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Pacing and overload
 
 In 0.2.2 nothing told a phone when to come. Of 2,000 phones that woke within 10 s on two cores 11% failed, after 902 KB each, and a fleet
-would have filled its rounds whenever its phones were charging. [docs/phone-network.md](../docs/phone-network.md) has the methods and the final figures.
+would have filled its rounds whenever its phones were charging. [docs/reference/phone-network.md](../docs/reference/phone-network.md) has the methods and the final figures.
 
 ## Who decides
 

@@ -2,7 +2,7 @@
 
 At 64 kbit/s with a 300 ms round trip, 17 of 19 sessions of 0.2.2 failed, after about 1 MB and 50 connections. Its probe was a second TLS
 handshake, which queued behind the phone's own upload ([phone-sdk.md](phone-sdk.md)). A call during a pause sent 5.4 MB.
-[docs/phone-network.md](../docs/phone-network.md) has the figures of the design below. The options that were not built were not measured, and the
+[docs/reference/phone-network.md](../docs/reference/phone-network.md) has the figures of the design below. The options that were not built were not measured, and the
 chosen parts were measured only together.
 
 ## Progress

@@ -1,6 +1,6 @@
 # A publication beside requests
 
-[docs/totals.md](../docs/totals.md#publication-beside-requests) describes the result.
+[docs/design/totals.md](../docs/design/totals.md#publication-beside-requests) describes the result.
 
 ## The problem
 

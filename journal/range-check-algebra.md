@@ -1,7 +1,7 @@
 # The algebra and the kernel of the range check
 
 One faulty upload made the guard reverse a row's whole sum, with its honest contributions. The check had to reject such an upload before its ack, within 10 KB a phone and
-10% of the servers' CPU at 2,000,000 rows. The first pass is about half of that CPU, so it could grow by a fifth. [docs/range-check.md](../docs/range-check.md) specifies the result.
+10% of the servers' CPU at 2,000,000 rows. The first pass is about half of that CPU, so it could grow by a fifth. [docs/reference/range-check.md](../docs/reference/range-check.md) specifies the result.
 
 ## Who chooses, and among how many
 

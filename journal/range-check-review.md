@@ -31,7 +31,7 @@ Unlike a marked version, it leaves no co-signed evidence. A durable count of run
 **6.** A helper whose challenge or sums are damaged sends other shifts under the same masks, before any fingerprint is compared. A damaged leader encrypts other labels under the same pads. Either can show the carries of the affected projections.
 A salt derived from the leader's quotients would close the second case. The first needs fresh transfers.
 
-The fix withholds the wrong message instead ([the tests](../docs/range-check.md#memory-errors)). It also covers two larger targets that the review missed, the sparsity check's table and the layout, in which one flipped bit tested one row.
+The fix withholds the wrong message instead ([the tests](../docs/reference/range-check.md#memory-errors)). It also covers two larger targets that the review missed, the sparsity check's table and the layout, in which one flipped bit tested one row.
 
 | Option | Verdict |
 |---|---|

@@ -5,7 +5,7 @@ Both bugs below are open. Of the options, the rule has adopted only the residual
 ## A model without new ratings degrades
 
 `cover_does_not_degrade_a_model_without_new_ratings` shows it on 2,000 generated listeners. The real data here is Amazon Digital Music's validation
-split, so its figures are lower than those of `docs/ranking.md`. Both runs have 365 epochs of 10 rounds, and the limits of a `min_round_size` of 4,000.
+split, so its figures are lower than those of `docs/reference/ranking.md`. Both runs have 365 epochs of 10 rounds, and the limits of a `min_round_size` of 4,000.
 On Amazon, the phones sent 52,397 ratings and 198,405 cover rows.
 
 ### The cause is the noise in the embedding sums

@@ -6,7 +6,7 @@ At 200 rounds an epoch the rating rule hardly personalized. On the Million Song 
 and centralized iALS 0.133. It learns from the values of ratings, and most of the information is in which tracks a listener chose.
 
 The ranking rule began as a NumPy prototype, whose constants the product keeps unless this page says otherwise. Figures here are NDCG@10 on a
-validation tenth of the training files, from one seed. `docs/ranking.md` has the test figures.
+validation tenth of the training files, from one seed. `docs/reference/ranking.md` has the test figures.
 
 ## One interface
 

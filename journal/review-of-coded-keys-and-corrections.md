@@ -96,7 +96,7 @@ An index is a function of a co-signed version, which the helper computes itself.
 The requests of a refresh and their retries depend only on public facts.
 
 **5.** The leader cannot give one phone an index of its own making. It does choose the version, at any time, and it can serve one phone an older index for as long as a helper worker has it. That shows nothing of the phone's ratings.
-But it can choose a [marked version](../docs/threat-model.md#what-is-not-defended), whose values then steer recommendations after the mark is removed. A record also raises the phone's minimum version of the model, on signatures of the
+But it can choose a [marked version](../docs/design/threat-model.md#what-is-not-defended), whose values then steer recommendations after the mark is removed. A record also raises the phone's minimum version of the model, on signatures of the
 receipt keys. Whoever has that key of both operators can stop a phone for good, which before took the identity keys.
 
 ## The ranking rule with operators' noise

@@ -29,7 +29,7 @@ That leaves the question of the full size: whether 33 workers for each operator,
 
 ## 33 workers for each operator
 
-Zen 5 this time, commit `61197847`, in the order Gaussian, 0.4.0, ranking. [docs/scaling.md](../docs/scaling.md) has the results. There was one run of each, not three in alternation, because each takes about 40 core-hours.
+Zen 5 this time, commit `61197847`, in the order Gaussian, 0.4.0, ranking. [docs/reference/scaling.md](../docs/reference/scaling.md) has the results. There was one run of each, not three in alternation, because each takes about 40 core-hours.
 
 | | Rounds, s | Idle: the leader's serving and evaluating workers | The helper's |
 |---|---|---|---|

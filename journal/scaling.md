@@ -97,7 +97,7 @@ Neither change of run I showed a gain. Run J is the cost of an order that helps 
 taking half the core, a deferred pass barely moves. So catalogs below 1,000,000 rows went back to evaluation first, and a slow
 worker's queue was shortened. Those two went to 1,000 machines together, as `e3c8816`, where a round was evaluated in 1.9 to 3.1 s.
 
-[docs/scaling.md](../docs/scaling.md) has those three runs. They shared one deployment, and each has a clean verdict, because
+[docs/reference/scaling.md](../docs/reference/scaling.md) has those three runs. They shared one deployment, and each has a clean verdict, because
 `duet check` now examines only a run's own rounds. Loads also run until the last seal, so the last round is no longer long. In the
 open-loop run one of the 170 load machines did not finish within its 150 s, with waits of up to 142 s. The probable cause is that it
 was too slow for its fixed share of the arrivals.
@@ -165,7 +165,7 @@ worker could send its accumulator in slices before the seal, with only correctio
 
 ## 500 machines
 
-Only 500 machines could be had, so the round was halved to keep each worker's load. All 411 workers were Zen 4. `docs/scaling.md` has the method, and `roles.md` the
+Only 500 machines could be had, so the round was halved to keep each worker's load. All 411 workers were Zen 4. `docs/reference/scaling.md` has the method, and `roles.md` the
 rehearsals on 80 to 105 machines. The runs are in order, on the same machines. Release 0.2.2 shared its connections, and ran the built-in rule.
 
 | Run | Commit | Rows | Round, s | Seal to publication, s | Upload p99, s | Fetch p99, s |

@@ -1,7 +1,7 @@
 # Sections of a catalog
 
 A worker that holds a range of the rows must evaluate only that range. But the keys permuted the rows over the whole catalog, so a range of leaves was a random subset of every model shard.
-[docs/keys.md](../docs/keys.md#positions-and-slots) specifies the result.
+[docs/reference/keys.md](../docs/reference/keys.md#positions-and-slots) specifies the result.
 
 ## The options
 

@@ -40,7 +40,7 @@ The time limits began at 20 s for a publication and 30 s for a phone. In 400 see
 | A failed deletion, or a write that failed after its rename, left a file that the worker neither counted nor deleted until a restart. | 4 of 120 seeds | The scrubber stores such a file again once the disk works, and the primary deletes it. |
 | An injected persistent error in a partial sum undid itself when one worker added twice, so it tested nothing. | A worker flipped bits in 8 rounds, and no round had a further pass. | A persistent error adds its bit. |
 | A worker whose errors hit only the high half of a checksum was never named. Its row failed the first pass and passed the weaker test at 32 bits, in every round. The versions were right. | 1 of 700 seeds | A row whose lanes the wider pass has not changed must pass the full test, or go to the replicated pass. |
-| After all coordinators of an operator were restored, one was restored again from a later backup. Its log conflicted with the group's below its commit index, and an assertion of openraft failed. | 1 seed, during the mutations below | **None.** Both histories can use the same terms, so the member cannot tell. `docs/operations.md` now says to delete the later backups, and the draws do so. |
+| After all coordinators of an operator were restored, one was restored again from a later backup. Its log conflicted with the group's below its commit index, and an assertion of openraft failed. | 1 seed, during the mutations below | **None.** Both histories can use the same terms, so the member cannot tell. `docs/reference/operations.md` now says to delete the later backups, and the draws do so. |
 
 ## What it missed
 

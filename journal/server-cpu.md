@@ -1,7 +1,7 @@
 # The server's CPU outside the kernels
 
 The targets for all server CPU per published update are 2.3 times the AES floor at 2,000,000 rows and 3.5 times at
-200,000. Both are missed ([docs/performance.md](../docs/performance.md#the-whole-cluster)).
+200,000. Both are missed ([docs/reference/performance.md](../docs/reference/performance.md#the-whole-cluster)).
 [baseline.md](baseline.md) has the combined effect of the changes below and of the kernels' changes. The last
 section, [After 0.1.0](#after-010), has the later work on a Zen 5, and [io-cost.md](io-cost.md) continues it.
 

@@ -1,6 +1,6 @@
 # One tree for a session
 
-A session sent 253,000 bytes at 2,000,000 rows, and the target was 205,000. [docs/keys.md](../docs/keys.md#one-tree-for-a-session) specifies the result.
+A session sent 253,000 bytes at 2,000,000 rows, and the target was 205,000. [docs/reference/keys.md](../docs/reference/keys.md#one-tree-for-a-session) specifies the result.
 
 ## Where the bytes were
 

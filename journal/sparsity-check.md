@@ -1,7 +1,7 @@
 # The sparsity check
 
 One key that does not cancel would add noise to every row of a model that never rolls back, so each upload is checked
-before its ack. `docs/keys.md` has the protocol and its proof. The target was 4.5 AES block times per row, for one key
+before its ack. `docs/reference/keys.md` has the protocol and its proof. The target was 4.5 AES block times per row, for one key
 at a time. `update-kernel.md` describes the machines and the method.
 
 ## What to check

@@ -145,7 +145,7 @@ see no counts, so they keep many rare rows and make most later singleton updates
 | Any row, if the devices vary (3 seeds, kept) | 97,000 | 1.08 | 1.16 |
 
 The second line seems to fail because cover itself raises `C` until the lanes allow repeats again, while the measured
-rate still forbids them. Cover does not remove what the lists say about who has ratings left; `docs/privacy.md` lists
+rate still forbids them. Cover does not remove what the lists say about who has ratings left; `docs/design/privacy.md` lists
 that as not defended.
 
 A first session that takes rows by their estimated chance of being alone gave RMSE 0.7327 on 10,000 x 10,000, against

@@ -71,7 +71,7 @@ rate of 8 instead of 20 took it to 0.8770 and LF from 0.8110 to 0.8092. Trusting
 rate gained nothing (0.8770 either way).
 
 Amazon Office and Amazon Toys were first run after every constant was fixed. Both were within 1% of centralized
-factorization (`docs/learning.md`).
+factorization (`docs/reference/learning.md`).
 
 ## Stability and overflow
 

@@ -20,7 +20,7 @@ The large ones are noise: a rare row with 170 or more raters gets the full step 
 
 ## Options
 
-Test RMSE by the limit in units, from one seed. These runs used at most 3,000 test users, so only MovieLens compares with `docs/learning.md`.
+Test RMSE by the limit in units, from one seed. These runs used at most 3,000 test users, so only MovieLens compares with `docs/reference/learning.md`.
 
 | Data set, rounds an epoch, epochs | No clip | 8 | 6 | 4 | 3 |
 |---|---|---|---|---|---|

@@ -161,7 +161,7 @@ sessions got 13 acks a second in place of 65.
 
 A new checker, written by a model that had not written Duet, recomputed every model from the plaintext updates. It uses the SDK for its
 phones and none of the simulator, and detected all 17 violations that were planted in a record. Its time limits come from
-`docs/promises.md`, and were not changed between the runs. The checker's author made the first four runs, and the last two repeated them.
+`docs/design/promises.md`, and were not changed between the runs. The checker's author made the first four runs, and the last two repeated them.
 
 | Commit | Where | Passed | Acked uploads | Faults |
 |---|---|---|---|---|
@@ -195,7 +195,7 @@ The totals leave out the three runs that ended without a complete record. The fo
 | Failure | Cause | Result |
 |---|---|---|
 | Publication stopped for ever after the whole helper ran slowly for 6 s, in 1 of 4 runs. | The primary changed during a further pass. A part was named by its pass and index, which the new primary reused for other uploads, so it could accept a result that the old one had ordered. This was deduced from the logs and the code. | A part is now named by its multiset hash. |
-| A wrong version was co-signed when one builder at each operator flipped the same bit of every shard. | Only the comparison of the operators' hashes protects a shard that is being built, and both operators assign shards alike. | Not fixed. [totals.md](../docs/totals.md#limits) states the limit, and the scenario is not in the campaign. |
+| A wrong version was co-signed when one builder at each operator flipped the same bit of every shard. | Only the comparison of the operators' hashes protects a shard that is being built, and both operators assign shards alike. | Not fixed. [totals.md](../docs/design/totals.md#limits) states the limit, and the scenario is not in the campaign. |
 | A flip in the noise never fired. | The scenario was wrong: with 2 shards, the targeted worker owned none. | It now has 20,000 rows. |
 | On the last build, a persistent flip in a partial sum never fired. It had fired in two earlier runs. | Probably the same: the scenario had 2 shards for 4 workers. | It now has 20,000 rows, and then passed 3 of 3 runs with both workers cordoned. |
 

@@ -1,6 +1,6 @@
 # Narrow, verified totals and evaluation on arrival
 
-[docs/totals.md](../docs/totals.md) describes the result. This file records why it has that form. Unless noted, each figure is one run of
+[docs/design/totals.md](../docs/design/totals.md) describes the result. This file records why it has that form. Unless noted, each figure is one run of
 `saturated-2m.toml` with 10,000 phones a round, on a Zen 5 with 32 virtual CPUs that ran nothing else, with the data on tmpfs.
 
 ## Three passes
@@ -41,7 +41,7 @@ The relay became two calls, so that both operators evaluate at the same time. Wi
 | Publication on its own threads | 25.3 | 6.2 | about 1,900 |
 
 These rates are between the second and the third publication. The earlier of those is late, because the first rounds have large widened passes, so
-the new builds' rates are too high. They compare builds with each other, and [docs/performance.md](../docs/performance.md) has the figures from a later window.
+the new builds' rates are too high. They compare builds with each other, and [docs/reference/performance.md](../docs/reference/performance.md) has the figures from a later window.
 
 A publication is a chain of short steps. On the threads of the first pass, each step waited for a whole batch of 32 uploads.
 

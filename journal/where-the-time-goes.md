@@ -16,7 +16,7 @@ computes 2.7 × 10^12 blocks a round. A loop of nothing but AES rounds, on all c
 
 ## Before the work on bytes and idle time
 
-Commit `98ca1f45`, the fourth round of `fleet-gaussian.toml`, on the [reference fleet](../docs/scaling.md#method). These machines were Zen 4 hyperthreads, with half the AES rate of Zen 5.
+Commit `98ca1f45`, the fourth round of `fleet-gaussian.toml`, on the [reference fleet](../docs/reference/scaling.md#method). These machines were Zen 4 hyperthreads, with half the AES rate of Zen 5.
 It is one run, and `duet check` passed on its 1,054,982 updates.
 
 | | |
@@ -112,7 +112,7 @@ That was a serving worker, which spent only 1.8 s of it evaluating.
 **The question.** Do 444 cores publish 750 updates a second within 6 GiB a worker, and what do a dead disk, three killed workers and a failover cost? Roles and even ranges need the full number of workers.
 
 Commit `1110c0d8` and `fleet-30m.toml` with 2,400 sessions in progress, on 54 workers for each operator in 5 ranges, 70 ms apart. These were Zen 4 hyperthreads too. It is one run, and
-[docs/scaling.md](../docs/scaling.md#a-catalog-of-30000000-rows) has each round. The tables are of the third round, the only one with predicted widths and no fault. It starts with the publication of a round of 16 bits.
+[docs/reference/scaling.md](../docs/reference/scaling.md#a-catalog-of-30000000-rows) has each round. The tables are of the third round, the only one with predicted widths and no fault. It starts with the publication of a round of 16 bits.
 With 99% of the rows at 4 bits, which need 3 blocks, an operator computes 7.9 × 10^12 blocks a round, apart from the range check.
 
 | | |

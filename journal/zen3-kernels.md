@@ -83,7 +83,7 @@ the last two changes below and with 3.5 ns of timers, a row of 32 keys took:
 
 **Two control bits for the payloads.** Masking four payloads took 8 instructions a block. Now one bit blends two payloads, and another
 masks the XOR of the other two, in 5. `narrow-evaluation.md` had rejected this, because three rows with equal slots fail. A hash that
-never repeats a combination of slots removes that case, and `docs/keys.md` has the bound. Each graph loses one rank, which we guessed
+never repeats a combination of slots removes that case, and `docs/reference/keys.md` has the bound. Each graph loses one rank, which we guessed
 would cost 2 bits of the bound. It costs 3.7:
 
 | Tables | Payloads sent | Bound for large sets |

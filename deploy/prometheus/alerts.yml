@@ -1,4 +1,4 @@
-# One job is one operator. docs/monitoring.md says what to do about each alert.
+# One job is one operator. docs/reference/monitoring.md says what to do about each alert.
 groups:
   - name: duet
     rules:

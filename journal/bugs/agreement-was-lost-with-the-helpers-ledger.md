@@ -13,7 +13,7 @@ its ledger cannot tell "I signed this" from "my administrator withdrew it".
 | Record the block on the workers before signing it | A withdrawal between that record and the signature is revived in the same way. |
 | Wait for the administrator | No block is co-signed meanwhile, so all uploads stop. |
 
-The replacement is the safe outcome, and `docs/changes.md` has always stated it. The voided block has no ack, and the helper sums no round before the leader has
+The replacement is the safe outcome, and `docs/design/changes.md` has always stated it. The voided block has no ack, and the helper sums no round before the leader has
 committed its seal. So the checker was wrong: it took a block as final when the helper committed it.
 
 It now takes a block that agrees on a change as final when the leader commits it, or when any later block exists. Before that, another block of its height is accepted only

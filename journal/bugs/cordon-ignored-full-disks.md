@@ -8,7 +8,7 @@
 
 **Fix.** It also defers a cordon if that gives `copy_count` active workers with space. The worker must pass its probes and have no evidence of a fault of its disk,
 links or process, because a hung disk would delay the publication that frees space. The cordon is enforced again as soon as enough others have space.
-No result depends on a cordon: the [checks of every total and shard](../../docs/totals.md) apply to all workers.
+No result depends on a cordon: the [checks of every total and shard](../../docs/design/totals.md) apply to all workers.
 
 **Cost.** A worker that is still wrong causes further passes while it is needed, as it already did when another worker was down. Its memory errors can also
 show rows of an upload, which is a [known issue](../../KNOWN_ISSUES.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A worker kept no record of whom it refused, so a retry competed with new requests on equal terms.
 
-**Fix.** A worker remembers the first refusal of up to 65,536 devices. The wait since then gives one request a [priority](../../docs/phone-network.md#overload), which
+**Fix.** A worker remembers the first refusal of up to 65,536 devices. The wait since then gives one request a [priority](../../docs/reference/phone-network.md#overload), which
 raises its limits. Nothing is reserved for a particular device, so one that never returns delays no other. The phone is unchanged.
 
 **Tried, and removed.** Up to 3 s more backlog, for uploads too. At four times the capacity of a cluster on a busy machine, 60 of 3,000 phones then ended with their

@@ -7,7 +7,7 @@ The manual says to start all workers first.
 
 **Cause.** A restored primary trusts the settings once `copy_count` workers have registered. None of those need have stored the withdrawal.
 
-**Fix.** The approval names its [witnesses](../../docs/changes.md#approvals), so every backup that holds the approval holds their list. A later term needs a quorum of them to
+**Fix.** The approval names its [witnesses](../../docs/design/changes.md#approvals), so every backup that holds the approval holds their list. A later term needs a quorum of them to
 endorse the change or to sign its block, and a withdrawal must reach a member of every quorum. A repeated approval adds a set of witnesses, and a withdrawal must
 intersect the earlier sets too, because a backup can hold those. Ending every approval with its term was rejected, because each failover would need an administrator.
 

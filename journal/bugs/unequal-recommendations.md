@@ -8,7 +8,7 @@ deleted rating is still sent from the outbox.
 **Cause.** Each call drew a new sample of 300 ratings.
 
 **Fix.** The ratings are sorted by row and sampled with a fixed seed. Training still draws a secret sample. The outbox is unchanged: its
-upload is sealed and may already be in a round, so a replacement could count twice. docs/sdk.md says when a deleted rating stops being sent.
+upload is sealed and may already be in a round, so a replacement could count twice. docs/reference/sdk.md says when a deleted rating stops being sent.
 
 **Cost.** One sort.
 

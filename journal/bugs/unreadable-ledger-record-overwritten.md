@@ -14,7 +14,7 @@ read every second, and neither registers nor writes the file meanwhile. Release 
 even if its `stat` fails.
 
 **Cost.** A worker with a permanent error in this file stays out of service, with all of its copies, until the administrator repairs or deletes the file. The log
-and [the operations guide](../../docs/operations.md#damaged-files) say so.
+and [the operations guide](../../docs/reference/operations.md#damaged-files) say so.
 
 **Tests.** `workers_reveal_an_old_ledger_after_a_temporary_read_error_of_their_records` and
 `a_worker_with_an_unreadable_record_stops_no_round_and_registers_once_the_file_is_deleted` in `duet`, and `no_read_error_discards_the_ledger_record` and

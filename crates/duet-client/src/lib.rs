@@ -1,4 +1,4 @@
-//! The Duet phone SDK. `docs/sdk.md` is its manual.
+//! The Duet phone SDK. `docs/reference/sdk.md` is its manual.
 //!
 //! A [`Phone`] holds one device's durable state and runs training sessions and recommendations, with retries. It sends
 //! its requests over a [`Connection`], which finds the leader's workers, makes single attempts and verifies every

@@ -2,7 +2,7 @@
 //!
 //! An operator writes a [`Config`] and opens it as an [`Operator`]. [`Operator::initialize`] generates its keys and
 //! its public profile, and [`Operator::join`] combines that profile with the other operator's into the deployment
-//! file. No private key leaves the operator. `docs/configuration.md` describes every key and file.
+//! file. No private key leaves the operator. `docs/reference/configuration.md` describes every key and file.
 
 mod config;
 mod credentials;

@@ -3,8 +3,8 @@
 //! A phone splits a request for up to [`MAX_ROWS`] rows into a public share and one secret share for each
 //! [`Party`]. Each operator evaluates its key over the whole catalog with an [`Evaluator`] or a [`FetchEvaluator`],
 //! and learns nothing about the rows.
-//! `docs/keys.md` specifies the construction, the byte formats and the sparsity check, and
-//! `docs/fetch.md` the fetch.
+//! `docs/reference/keys.md` specifies the construction, the byte formats and the sparsity check, and
+//! `docs/reference/fetch.md` the fetch.
 //!
 //! ```
 //! use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Recovers the lanes of a total that wrapped at 4 or 8 bits from the residual of its checksum.
 //!
 //! A lane that has wrapped once is off by 256, towards the opposite sign. The residual is then the sum of a few signed
-//! weights. `docs/totals.md` derives the probability of a wrong result from the two properties that the tests below verify.
+//! weights. `docs/design/totals.md` derives the probability of a wrong result from the two properties that the tests below verify.
 //! At 4 bits, a wrap replaces a pair of lanes by one of the two next larger pairs with the same byte.
 
 use std::cmp::Reverse;

@@ -1,7 +1,7 @@
 //! Decides how much a session discloses about each rated row.
 //!
 //! A round's sum hides a contribution only among the other contributions to the same row. A row's *rate* is its
-//! number of contributions per round. `docs/privacy.md` explains each limit, and `journal/sum-leakage.md` has the
+//! number of contributions per round. `docs/design/privacy.md` explains each limit, and `journal/sum-leakage.md` has the
 //! measurements behind it.
 
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -22,7 +22,7 @@ const PENDING_COUNT_FIELD: FloatField = FloatField { shift: 12, fraction_bit_cou
 
 /// Says that a row awaits a reversal, or which rounds' changes to it are reversed, or gives its [`ConfirmedRate`].
 ///
-/// `docs/fetch.md` has the layout of each kind.
+/// `docs/reference/fetch.md` has the layout of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark(u32);
 

@@ -1,7 +1,7 @@
 //! The rating rule: from a phone's ratings and fetched rows to its update.
 //!
 //! Each step is divided by the row's rater count when it is decoded, so one epoch is about one step of
-//! expectation-maximization for every row, whatever its popularity. `docs/learning.md` has the formulas.
+//! expectation-maximization for every row, whatever its popularity. `docs/reference/learning.md` has the formulas.
 
 use std::hint::black_box;
 

@@ -7,7 +7,7 @@ use crate::NoiseSettings;
 use crate::row::MAX_UPLOADS_IN_FLIGHT;
 
 /// The default minimum number of distinct devices in a round. Linking on FilmTrust exceeds 1% in rounds of 200, and
-/// from rated rows alone in rounds of 500 (`docs/privacy.md`).
+/// from rated rows alone in rounds of 500 (`docs/design/privacy.md`).
 pub const DEFAULT_MIN_ROUND_SIZE: u32 = 1_000;
 /// The lowest `min_round_size` at which phones of the ranking rule send their full signal.
 pub const SAFE_RANKING_ROUND_SIZE: u32 = 4_000;
@@ -65,7 +65,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    /// Returns the lowest `min_round_size` at which the rule has its full quality within the limits of `docs/privacy.md`.
+    /// Returns the lowest `min_round_size` at which the rule has its full quality within the limits of `docs/design/privacy.md`.
     pub fn get_safe_round_size(self) -> u32 {
         if self == Self::Ranking { SAFE_RANKING_ROUND_SIZE } else { DEFAULT_MIN_ROUND_SIZE }
     }

@@ -2,7 +2,7 @@
 //!
 //! The leader changes statuses without the helper's administrator, and chooses the version from which each phone trains. So
 //! no status decides whether a phone sends a rated row: an upload from the other side of a change would be alone in that
-//! row. `docs/threat-model.md` has the argument.
+//! row. `docs/design/threat-model.md` has the argument.
 
 use crate::row::{MARK_LANE, Row};
 

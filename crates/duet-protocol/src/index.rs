@@ -1,4 +1,4 @@
-//! The co-signed record of an index, and the fetch of its pages. `docs/index.md` specifies both.
+//! The co-signed record of an index, and the fetch of its pages. `docs/reference/index.md` specifies both.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use duet_dpf::{FetchDecoder, SERVING_ROW_BYTES, ServingRow};

@@ -1,4 +1,4 @@
-//! Runs simulated phones against a Duet cluster, injects faults, and checks every promise. `docs/simulation.md` is the
+//! Runs simulated phones against a Duet cluster, injects faults, and checks every promise. `docs/reference/simulation.md` is the
 //! manual.
 //!
 //! [`simulate`] does all of that for a [`Scenario`] on a local cluster. Against an existing cluster, [`run_load`] runs

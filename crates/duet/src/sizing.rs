@@ -1,5 +1,5 @@
 //! Estimates what a deployment needs. Memory, the disk reserve and the sizes of messages come from the workers' own
-//! formulas. The processor times are fitted to the runs in `docs/scaling.md` (`journal/sizing-model.md`).
+//! formulas. The processor times are fitted to the runs in `docs/reference/scaling.md` (`journal/sizing-model.md`).
 
 use anyhow::{Context, Result};
 use duet_control::DiskReserve;

@@ -31,7 +31,7 @@ const POWER_UNITS: u64 = 4;
 const MAX_POWERS: [u64; MAX_AVERAGED_ROUNDS as usize] = [3, 4, 5, 6];
 /// Up to this many rows, 4 bits save an upload too little time to risk a further pass.
 const MAX_UNPAIRED_CATALOG_ROWS: u32 = 1 << 16;
-/// Above this, the operators' noise alone wraps two lanes of 16 bits in too many rows (`docs/totals.md`).
+/// Above this, the operators' noise alone wraps two lanes of 16 bits in too many rows (`docs/design/totals.md`).
 const MAX_16_BIT_NOISE_MULTIPLIER: f64 = 8.0;
 
 /// What version N records about one row, to fix its width in the two rounds that can be unpublished while N is the

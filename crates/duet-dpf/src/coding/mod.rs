@@ -1,4 +1,4 @@
-//! A linear code over GF(256) that shortens each list of words by [`PARITY_COUNT`] words. `docs/keys.md` specifies it.
+//! A linear code over GF(256) that shortens each list of words by [`PARITY_COUNT`] words. `docs/reference/keys.md` specifies it.
 //!
 //! A list has at least 352 words, of which the phone prescribes at most 300. It chooses the others such that the last
 //! [`PARITY_COUNT`] words are a public linear function of the rest, and omits those. The transposed map folds an answer.

@@ -1,7 +1,7 @@
 //! The range check, which rejects an upload whose values no phone that follows the rule could send.
 //!
 //! Each operator sums its share of the rows into secret buckets, and scales each projection of them to a quotient. The
-//! operators then test privately that all quotients differ by 0 or 1. `docs/range-check.md` is the specification.
+//! operators then test privately that all quotients differ by 0 or 1. `docs/reference/range-check.md` is the specification.
 
 mod buckets;
 mod challenge;

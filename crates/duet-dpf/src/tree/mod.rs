@@ -1,7 +1,7 @@
 //! The tree that fetch keys and update keys share: its shape and its decoded form.
 //!
 //! The construction follows the block-sparse DPF of PREAMBLE (Asi et al., arXiv 2503.11897).
-//! `docs/keys.md` specifies it and lists the choices that are particular to Duet.
+//! `docs/reference/keys.md` specifies it and lists the choices that are particular to Duet.
 //!
 //! Invariant: off the paths to the key's leaves, the parties' states are equal. On a path their seeds are
 //! independent, and their control bits differ in exactly the table of the node's slot. At a leaf of an update key, that

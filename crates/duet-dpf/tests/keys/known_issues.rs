@@ -1,4 +1,4 @@
-//! Expected failures. `KNOWN_ISSUES.md` or `docs/threat-model.md` names each one.
+//! Expected failures. `KNOWN_ISSUES.md` or `docs/design/threat-model.md` names each one.
 
 use duet_dpf::{CheckedRows, LANE_COUNT, MAX_ROWS, Party, RangeChallenge, generate_update};
 use rand::RngExt;

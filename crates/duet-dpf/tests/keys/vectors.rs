@@ -1,4 +1,4 @@
-//! Known-answer vectors in `tests/vectors/`, which `docs/keys.md` describes.
+//! Known-answer vectors in `tests/vectors/`, which `docs/reference/keys.md` describes.
 //!
 //! After a deliberate format change, rewrite them with `cargo test -p duet-dpf -- --ignored write_vectors`.
 

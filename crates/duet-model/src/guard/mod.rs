@@ -3,7 +3,7 @@
 //! The range check rejects an upload before its ack, but in a large catalog it tests all lanes only in the rows that
 //! `checked_rows` selects. In the other rows, the guard reverses a sum that is far beyond the rule (`sum_limits`). It also
 //! keeps the few contributions that an admitted upload can forge from lowering the phones' noise (`traffic`, `raters`).
-//! `docs/guard.md` describes each part.
+//! `docs/design/guard.md` describes each part.
 
 mod checked_rows;
 mod raters;

@@ -1,4 +1,4 @@
-//! The committed test vectors in `vectors/`, which `docs/protocol.md` describes.
+//! The committed test vectors in `vectors/`, which `docs/reference/protocol.md` describes.
 //!
 //! A failure here means that the wire format changed. After a deliberate change, run
 //! `cargo test -p duet-protocol -- --ignored write_vectors`.

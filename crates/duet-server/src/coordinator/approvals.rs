@@ -127,7 +127,7 @@ impl PrimaryState {
             let current = self.coordinator.read_chain(|chain| chain.get_parameters());
             let workers = self.scheduler.lock().list_workers();
             if let Some(shortage) = memory::check_change(&workers, &current, &current.apply_changes(Some(*changed))) {
-                bail!("{shortage}; see \"Memory and descriptors\" in docs/operations.md");
+                bail!("{shortage}; see \"Memory and descriptors\" in docs/reference/operations.md");
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! A deterministic simulation of both operators' production workers and coordinators, under virtual time.
 //!
 //! One seed fixes the deployment, the workload, every fault and every scheduling decision, so a failure repeats exactly.
-//! `docs/seeded-simulation.md` describes the faults and the checkers.
+//! `docs/reference/seeded-simulation.md` describes the faults and the checkers.
 //!
 //! ```text
 //! DUET_SIMULATION_SEEDS=1000 cargo test --workspace --test simulation              # seeds 0 to 999

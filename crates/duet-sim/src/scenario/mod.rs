@@ -24,7 +24,7 @@ pub use target::{Selector, Target};
 /// Bounds every duration in a scenario, so that no deadline overflows: about a year.
 const MAX_SECONDS: f64 = 3e7;
 
-/// One run of the simulator. `docs/simulation.md` describes every key.
+/// One run of the simulator. `docs/reference/simulation.md` describes every key.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {

@@ -2,7 +2,7 @@
 //!
 //! The evaluation trains in plaintext and records what an operator sees: the devices of each round, under
 //! stable pseudonyms, and the difference between consecutive versions. It then makes guesses from that
-//! record alone, and scores them against the true contributors. `docs/privacy.md` describes each method.
+//! record alone, and scores them against the true contributors. `docs/design/privacy.md` describes each method.
 
 mod correlation;
 mod length;

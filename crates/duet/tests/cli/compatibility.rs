@@ -175,7 +175,7 @@ struct StoredUpload {
 
 /// Returns the only upload that the archive's workers store.
 fn read_stored_upload(cluster: &LocalCluster, directory: &Path) -> StoredUpload {
-    // The sizes are those of `docs/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
+    // The sizes are those of `docs/reference/protocol.md`: a segment's prefix, and an upload's sealed shares and signature.
     let bytes = fs::read(directory.join(UPLOAD_FILE))
         .unwrap_or_else(|_| fs::read(&list_segments(cluster)[0]).unwrap().split_off(25));
     if let Ok(request) = Request::decode(cluster.get_deployment(), RequestKind::Upload, bytes.clone().into()) {

@@ -246,7 +246,7 @@ async fn slow_senders_block_nobody_and_time_out() {
     cluster.complete_round(1, &[&upload]).await;
 }
 
-/// What a device signs, as `docs/protocol.md` defines it.
+/// What a device signs, as `docs/reference/protocol.md` defines it.
 #[derive(borsh::BorshSerialize)]
 struct SignedContent<'a>(Digest, &'a [u8]);
 

@@ -1,4 +1,4 @@
-//! The range check of `docs/range-check.md`.
+//! The range check of `docs/reference/range-check.md`.
 
 use aes::Aes128;
 use aes::cipher::KeyInit;

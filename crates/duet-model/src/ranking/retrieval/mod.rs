@@ -1,4 +1,4 @@
-//! The index, from which a phone finds its best tracks in the whole catalog. `docs/index.md` specifies it.
+//! The index, from which a phone finds its best tracks in the whole catalog. `docs/reference/index.md` specifies it.
 //!
 //! Every phone downloads the [`PublicIndex`], which holds the tracks with the longest embeddings and the centroids of all
 //! others. It then privately fetches its own tracks' rows and the pages nearest to them, and keeps a [`TrackCache`].

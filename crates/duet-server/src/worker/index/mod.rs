@@ -1,4 +1,4 @@
-//! The index: a second table, from which phones fetch candidates for their recommendations. See `docs/index.md`.
+//! The index: a second table, from which phones fetch candidates for their recommendations. See `docs/reference/index.md`.
 //!
 //! It is a function of one published version, so it is kept in memory only, and neither the ledger nor a round knows of it.
 //! One serving worker of each operator builds it, both sign its record, and every serving worker copies the planes of its range.
