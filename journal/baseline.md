@@ -156,7 +156,7 @@ the handling of broken links, were worse at 2,000,000 rows. `7ee8973` gave 3.87,
 2.85, 3.19 and 3.06, and `cf12d50` gave 4.12, 3.86 and 3.98 against 3.08, 3.24 and 2.96. The median of all nine is 3.98, or 4.3 times the
 floor, against 3.06. The update kernel's nine times at that size were 22.9 to 25.1 ns, and once 29.1.
 
-The method of these sections is that of `docs/reference/performance.md` at commit `0af3a38`, which also has the old kernels' figures and
+The method of these sections is that of `docs/performance.md` at commit `0af3a38`, which also has the old kernels' figures and
 their roofline.
 
 ## Narrow evaluation
