@@ -18,11 +18,11 @@ MANIFESTS = [
 ]
 JOBS = [document for document in MANIFESTS if document["kind"] == "Job"]
 NETWORK_VARIABLES = next(document["data"] for document in MANIFESTS if document["kind"] == "ConfigMap")
-OPERATIONS = (ROOT / "docs/reference/operations.md").read_text()
+GUIDE = "\n".join(path.read_text() for path in sorted((ROOT / "docs/guide").glob("*.md")))
 # The files that the documented commands put into each ConfigMap and Secret.
 OBJECT_FILES = {
     name: {Path(path).name: path for path in re.findall(r"--from-file=(\S+)", options)}
-    for name, options in re.findall(r"kubectl create (?:configmap|secret generic) (\S+) (.*)", OPERATIONS)
+    for name, options in re.findall(r"kubectl create (?:configmap|secret generic) (\S+) (.*)", GUIDE)
 }
 
 
@@ -78,7 +78,7 @@ def test_no_pod_gets_the_variables_of_services() -> None:
 
 def test_the_documented_data_directories_are_those_of_the_systemd_unit() -> None:
     assert "DUET_DATA_DIR=%S/duet/%i" in (ROOT / "deploy/systemd/duet@.service").read_text()
-    text = OPERATIONS
+    text = GUIDE
     for command in ["coordinator", "worker", "recover"]:
         text += subprocess.run(["duet", command, "--help"], check=True, capture_output=True, text=True).stdout
     examples = re.findall(r"duet (\w+) .*--data-dir (/var/\S+)", text)

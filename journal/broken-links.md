@@ -58,3 +58,33 @@ change's alone, and the last row's is mostly the third's.
 - If only the two primaries cannot connect, neither steps down, and uploads are refused until the repair.
 - Workers of 0.2.1 take no detours, so a half-upgraded cluster with a broken link in each operator fell from 37 acks a second to 2.
 - `duet status` shows a worker on standby as active.
+
+## The rules in 0.5.0
+
+Calls to a replica or a helper worker are hedged (`worker/network/calls.rs`): after four times the usual latency, kept between
+400 ms and 4 s, the same request goes to another worker. If the last such call was slow too, it first waits twice as long as that took.
+Each worker uses 8 neighbors in each operator, and prefers
+other zones for copies.
+
+A caller names a worker, and `worker/network/` chooses the route. It checks a link when a call has failed or has had no answer for
+750 ms. Every second it also checks the links to two workers of its own operator and to one of the other, and to up to 8 of each once it has found a broken one or a worker is cordoned for its links.
+A neighbor in the other operator without a route is replaced by one of 32 further workers that answers.
+
+| Step of a check | If it succeeds |
+|---|---|
+| A ping on the connection that carries blobs and sums | The link works. |
+| A small and a padded ping on the control connection | The link works, and is only congested. |
+| A ping to the IP address that the target has reported, if its address is a name | Calls use that address until the name resolves to it. |
+| A ping through each of three neighbors, and through a worker of the caller's zone | Calls go through that neighbor as a **proxy**. |
+| Without a third worker, or to read from a worker that is cordoned as `unreachable`, a ping through each coordinator of the same operator | That coordinator is the proxy, with at most 256 MiB of messages. The target authorizes the calls as a worker's, so a coordinator's certificate can read its own operator's files. |
+| None of these | Calls fail at once. |
+
+Each step starts when the one before has taken four times the usual time of a ping, kept between 400 ms and 4 s. Calls in progress are
+repeated by the new route, and the first ping goes on until the link is repaired. A worker keeps at most 256 connections to other nodes.
+Every connection is pinged after 2 s of silence. After 4 s, new calls open a new connection.
+
+A link with a wrong MTU drops only large packets. So the other pings are padded to 9,216 bytes too, except for the periodic one on an unused link, and the padded
+ping on the control connection may take five times as long as a step. Raft pads the heartbeats to a member that has confirmed no entries for 500 ms.
+
+Two processes cannot share an address. Before it registers, a worker pings its own address, and waits if another process answers.
+The primary also refuses a second process while the first is connected and not cordoned.

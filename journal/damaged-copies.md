@@ -48,3 +48,33 @@ That keeps the search, and the transfer of up to ten copies, out of the reach of
 `O_DIRECT` needs aligned buffers and is refused by some file systems. `posix_fadvise(DONTNEED)` before an ordinary read is one call, and
 suffices because every file was synced. The old pause of 500 ms allowed 12 MB/s of segments, which was free from the cache but is not from a disk. The pause
 now also follows the file's size and the read's duration. A pass starts at a random file, so that restarts do not starve the last ones.
+
+## The rules in 0.5.0
+
+A shard counts for the next version only together with the other blobs of its build, and only if that build had the chain's list and base
+(`scheduler/build.rs`).
+
+Each scan restores missing copies, moves copies that share a zone, and has surplus ones deleted (`scheduler/placement.rs`). Acked uploads and the
+latest models have repair slots of their own, and a retry waits behind first attempts (`scheduler/repair.rs`). A worker deletes a surplus copy only after
+`copy_count` others have read and verified theirs (`worker/storage/store/surplus.rs`). If only cordoned workers of its operator have a blob, a worker
+asks them and the other operator at the same time.
+
+A worker runs four restores at once from each of three sources: its operator's nodes that are not cordoned, the other operator, and cordoned workers or damaged
+copies (`worker/storage/repair.rs`). A source that hangs takes no permits from the others. A worker whose reads have all hung for 10 s
+fails other nodes' reads after 100 ms, until the device answers one. A restore that waits for the third source asks the first two
+again 1.5 s after each failure. The administrator's commands ask faulty holders last.
+
+A copy fails if it has another hash, if it is larger than 256 MiB, or if the file system returns any error for it. Errors of the process
+(`EMFILE`, `ENFILE`, `ENOMEM`, `ENOBUFS`, `EAGAIN` and `EINTR`) leave the copy as it is. At a start, a copy also fails if it is empty or its size cannot be read.
+
+A copy that fails no longer counts, also after a restart, and is restored from an intact one at either operator. A disk whose reads keep failing is
+cordoned. The damaged file stays on the disk until an intact copy replaces it, `copy_count` other workers have verified theirs, or the file is no longer needed. If no intact copy is left, a worker reconstructs the file from the damaged
+ones, and accepts the result only if it has the right hash.
+
+A file system can refuse to replace or delete a file whose inode is corrupt. The worker starts and serves its other files, and the copy is restored on
+another worker. It logs `cannot delete a blob` or `cannot delete a temporary file`, and keeps trying. If the file is one that the worker must rewrite,
+its writes fail and it is cordoned. In both cases, stop the worker and run `fsck`.
+
+A starting worker ignores its `ledger-record-v2` only if the file is absent, or was read and is invalid. After any I/O error it logs
+`cannot read the file ledger-record-v2` and repeats the read every second. Until a read succeeds it leaves the file as it is and does not register, so the
+deployment goes on as if the worker were stopped. If the error lasts, as with a bad sector:

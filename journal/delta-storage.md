@@ -82,3 +82,10 @@ listed as a valid base, and a delta that had been verified just before was then 
 
 A worker keeps free `min(1, 2 × copy_count / workers)` of three versions, so half of the workers can hold all copies. That is 2.3 GB for each of 56 workers at 30,000,000 rows, and unchanged up to four workers.
 It assumes whole files, because any round can change every row. A worker that exhausts its reserve fails its write, and its shards move to others, as before.
+
+## The rules in 0.5.0
+
+- The versions of a shard go to the same workers, and so do its repairs. A worker stores a delta only once it has computed the shard's hash from it and from its own base.
+- A worker that lacks the base gets the whole shard, and stores it against the nearest version that it has. A serving worker applies deltas to its previous table.
+- A deleted version's file stays while it is a base. Its dependents are merged with it once they have a quarter of its size (`worker/storage/store/family.rs`).
+- A version is stored whole if a read would otherwise apply 256 deltas, or five times the shard's rows.

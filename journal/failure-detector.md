@@ -73,3 +73,19 @@ The parts act on separate faults, so each row shows one part by itself: the dete
 - A worker that only the other operator cannot call, while its own calls succeed, is not cordoned. Each of its shards then waits 3 s for another owner.
 - With the SDK on HTTP/2, 1 of 8 runs of `slow-workers` on two contended cores had a fetch of 12.4 s. A waiting request now also heeds a refresh that another request has caused, which cannot help a phone with one request.
 - The capped disk was imitated in the process, and not measured on a real machine.
+
+## The rules in 0.5.0
+
+Except for `wrong_result`, the evidence must persist for 2 s. Because every limit is relative to the other workers, an operator
+that is slow as a whole cordons nobody. A slow majority is cordoned if its times exceed 10 s and 100 times the second shortest.
+A worker that has written nothing for a second writes, syncs and reads back 4 KiB, so that its time
+stays current (`worker/health.rs`).
+
+A cordon ends when three conditions hold. Its duration has passed, which is 4 s and doubles with each repetition up to 5
+minutes, or an hour for `wrong_result`. No evidence remains. And the worker has passed a probe: it has written, synced and read back 2 MiB, and
+unless it is cordoned for its links, it has exchanged 2 MiB with a neighbor within a second. A new primary learns of a cordon and its duration from the worker.
+
+At least `copy_count` workers always stay active. If more are faulty, the least harmful faults, which are the last in the table,
+are only reported, and end with their evidence. A cordon that a probe can refute then lasts only 4 s, so that a repaired worker replaces a broken one.
+A cordoned worker that passes its probes also returns while that gives `copy_count` active workers with disk space.
+A drained worker gives up its work in the same way, but still answers calls and fetches.

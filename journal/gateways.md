@@ -65,3 +65,17 @@ further owners.
 Above 12 workers a relay's failure to connect reaches the shard's owner as an ordinary error, so the owner made all 8 attempts, and
 one broken link allowed no version in 100 s. The owner now gives up after 10 s of any failure under one plan. Summing the failed
 relay's group directly would keep the shard in place, but after a worker's death every owner would call that whole group at once.
+
+## The rules in 0.5.0
+
+Workers gather routine messages for one **batch interval**: 2 ms for each worker in the operator, between 8 and 400 ms. The primary
+proposes at most one block in a quarter of that interval, kept between 20 and 50 ms. A primary that loses its quorum commits nothing,
+but keeps its workers' sessions for 8 batch intervals unless another is elected (`coordinator/quorum.rs`).
+
+From 32 workers on, √(W / 2) of the W workers also act as **gateways** (`gateway/`). A gateway forwards the others' calls
+in batches and receives each broadcast once, so the primary gets at most 250 calls a second at any size. It holds no
+state. A worker whose gateway fails both direct pings of a [check](../docs/design/architecture.md#partial-failures) moves to another, or calls the primary itself: at once in an
+operator of up to 128 workers, and after three gateways in a large one.
+
+A worker that finds no primary for 0.7 s also asks the next three workers to carry its calls (`primary.rs`). It uses that proxy until the primary answers directly.
+[The primary's capacity](../docs/reference/coordinator-capacity.md) is measured with stub workers.

@@ -91,3 +91,28 @@ trusted. Certificates are still judged by each machine's own clock, because they
 | A second handover ends a slow registration. | It waited 2 s. | It waits for the timeout of a registration, which replaces the doubling. |
 
 Replacing all impairments by "a primary with work and no progress steps down" was not tried. It names no successor, and the promise of 10 s leaves time for one guess only.
+
+## The rules in 0.5.0
+
+Raft replaces a primary only when its heartbeats stop. So every coordinator, primary or not, also measures how well it could
+serve (`coordinator/leadership.rs`). Each worker **checks in** with all coordinators of its operator, and each of the leader's
+coordinators with all of the helper's. A coordinator is **impaired** where it falls short of another one:
+
+| Impairment | Test |
+|---|---|
+| No link to workers | It exchanges check-ins with fewer than `copy_count` workers that have a working disk and are not draining, or fewer than that many with disk space, and another coordinator with enough. If both are equal in that, it did so with fewer than 3/4 as many workers in the last 1.5 s. |
+| No link to the other operator's primary | It exchanged no check-in with that primary in the last 1.5 s, and another coordinator did. If none did, a check-in with any coordinator of that operator counts. |
+| A slow or hung disk | A write to its log takes at least 1 s, and 4 times as long. |
+| Almost no processor time | An idle thread woke at least 0.8 s late in total over 16 sleeps, and 4 times as late. |
+
+When a follower has had fewer impairments for 1 s, the primary transfers its leadership to it. If it lacks workers in a large
+operator, it waits up to 3 s longer, and each worker's first registration restarts the wait. For a minute after such a handover, that coordinator waits 10 s. A fault that all coordinators
+share impairs none, so it moves nothing. If only the link between the two primaries is broken, the leader moves first, and the
+helper waits 2.5 s. A primary that has heard no node for 1.2 s cannot compare, and transfers to the follower with the longest log.
+So does one that has had no quorum for 3.2 s.
+
+Check-ins use the connection that a registration needs, and are padded to a full packet once their worker has had no session for 3.5 s, until that coordinator answers one. So a primary
+that workers cannot register with lacks those workers, also after it has handed over.
+
+A check-in also carries the worker's clock, and returns the median of the clocks that the coordinator has heard. A worker judges
+tokens by the median of those answers (`check_in.rs`). Each coordinator receives at most about 100 check-ins a second at any size.

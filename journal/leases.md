@@ -54,3 +54,25 @@ The times are from a seal to its publication in the seeded simulation, with one 
 - If every card becomes slow within 4 s of fast transfers, a worker that serves more than the others can be cordoned once. That was so in 1 of 8 seeds.
 - Totals that cross to the other operator are not timed.
 - An idle worker can repeat a build that only waits for the other operator, after 8 s instead of 30 s.
+
+## The rules in 0.5.0
+
+One table decides which work is late, whatever the cause (`scheduler/leases.rs`). A worker holds a **lease** for each kind of work that is awaited from it, and
+progress renews it. Progress in uploads or bytes must reach a fifth of the other workers' median rate. A lease expires after 2 s plus three times the other workers'
+median wait for a renewal, so an operator that is slow as a whole misses none. The limit doubles with each repetition.
+
+| Work | Progress | When the lease expires |
+|---|---|---|
+| The first pass of a sealed round | A batch | If another worker of its range is idle, the late one drops its accumulator. It first gets the time that the others need to repeat its share. If all workers of a range are late by four times the limit, one is cordoned, so that another range gives a worker. |
+| A part of a further pass | Uploads | It also starts on an idle worker. |
+| A build and its `copy_count` copies, while no pass runs | A shard | It also starts on an idle worker, which asks another worker of the other operator for its total. |
+| A copy that a round needs | Any repair, within 3.5 s | It also starts on as many idle workers as already run it. |
+| Transfers of accumulators and shards | Bytes, as timed by the callers | The worker is cordoned. If no other transfer of the last 4 s gives a rate, its accumulator moves first, which measures one. |
+| The load of a version | The version | A worker that is cordoned for missed leases stays so. |
+
+Either end can make a transfer slow, so the lease is held by a worker with at least twice as many slow counterparts as most of those have (`scheduler/late_workers.rs`).
+A holder that is evaluating a later round also gets the duration of one of its passes.
+A late first pass, or being the only late loader, cordons a worker if it happens in two consecutive rounds. A read of a blob also starts at the next holder after 1 s,
+or after four times the last read if that is longer.
+
+If a sum's multiset hash is not the plan's, the primary computes the hash again, which corrects a wrong plan. After 12 s of wrong sums the round is evaluated again (`scheduler/mismatch.rs`).

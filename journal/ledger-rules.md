@@ -79,3 +79,21 @@ blobs on the workers would remove the cost, and is the next step if rounds get m
 
 Hourly and daily models are counted and not timed, so a deployment that stands idle keeps them. 24 and 7 give a day to notice damage at fine
 grain and a week at coarse grain, for 36 GB at 2,000,000 rows. Thirty daily models would take 25 GB more.
+
+## The rules in 0.5.0
+
+The primary validates a command before it logs it, and logs one at a time. A logged command can then fail only because another one got ahead of it. Any
+other failure, or a snapshot that does not match its co-signed header, stops the coordinator before it can order a deletion.
+
+The ledger's time is its epoch, and 361 epochs make an hour. The leader starts an epoch 10 s after the previous one was
+co-signed, and the helper delays any that comes within 9.99 s on its own monotonic clock (`time.rs`). The co-signed state marks the
+first version of each hour. It also holds the [retention](../docs/reference/configuration.md#retention) and the versions that earlier values of it have left,
+so every ledger derives the same retained models and lists (`chain/retention/`). Only an [abandonment](../docs/design/changes.md#an-abandonment) (`chain/abandonment.rs`) deletes anything else: a retained record or file that no running
+node has is **unavailable**, and is repaired when a copy returns. An upgraded chain gets its retention from one block that holds both operators' earlier ones (`coordinator/retention.rs`).
+
+An adopted state holds the latest 256 records and those of the retained models. The primary copies older records from the other operator before its first block,
+and any manifests and operator updates that it lacks afterwards (`coordinator/backfill.rs`).
+Every worker also stores the latest record and manifest, for an export from an old ledger (`worker/model_record.rs`).
+Up to 16 workers store every retained record, for gaps that neither ledger can fill (`worker/record_pages.rs`).
+Each scan of the scheduler examines the blobs of the latest 2,048 to 4,096 versions, and of 2,048
+older versions in turn (`scheduler/archive.rs`).

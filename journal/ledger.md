@@ -59,3 +59,32 @@ A segment is deleted whole, so the disks stayed full and the round could not gro
 
 The leader now seals such a round after 40 s without a submission, which is longer than an unneeded segment lives. 16 of 16 runs
 then passed, and `round-exceeds-disk.toml` provokes the case every time. A round below `min_round_size` still waits for more disk space.
+
+## The rules in 0.5.0
+
+Between the first commit and the third, the block is **pending**. The leader repairs and drains its files like those of the chain. The helper
+refuses a valid block in four cases (`coordinator/review.rs`, `coordinator/cosigning.rs`, `coordinator/commands.rs`):
+
+| The block | The helper |
+|---|---|
+| Names files that no worker of the helper has | Copies them from the leader, and refuses after 10 s in which both operators have workers. It tests a primary's first block, and any that follows 13 s without one. |
+| Holds a change that the helper no longer approves | Refuses. |
+| Ends the epoch in the first 10 s of the helper's primary | Refuses, unless it has just adopted the leader's checkpoint. The leader defers that entry once it knows of the new primary. |
+| Takes uploads or seals a round during the helper's pause | Refuses, unless the seal is for an agreed change or a reversal. |
+
+The leader then signs the block's **replacement**, an empty block of the same height. The helper commits one block for each height, so whichever
+of the two it signs first is final, unless it loses its ledger before the leader has that signature. After a replacement the leader adopts the helper's state. An adoption keeps nothing of a voided block. A voided block has no ack, and its phones retry.
+The leader's own pause voids a block in the same way. The helper sums a round only once the leader's status shows its seal, which can then no longer be voided.
+
+Releases up to 0.3.0 acked uploads and served versions before the leader's commit, so their pending block may be acked or published if it has submissions or a publication. A pause or an early epoch is no objection to it.
+With any other objection, either operator neither signs nor voids it until [its administrator decides](../docs/reference/operations.md#a-pending-block-of-an-earlier-release) (`cosigning/resolution.rs`).
+
+The helper also acts on a publication only once its log shows that the leader has committed it, by the next block or by a confirmation. It logs one when the leader's status or a worker names that block.
+Until then its workers serve the previous version, delete nothing and sum no later round, so the version can be built again. `duet status` and `duet model list` omit
+that version, and a request for its record fails (`coordinator/finality.rs`). Version 0 is exempt, because it is the same in every chain.
+A helper's worker that gets a fetch for such a version asks a leader's worker for it, records its block and reports that to its primary. If no primary announces the version within 1 s,
+the worker loads it from the leader's workers (`worker/fetch/finality.rs`).
+
+A restored helper may have signed the pending block before, or may lack a pause, and only its workers know. A new primary therefore waits for `copy_count`
+workers before it voids or signs a seal. If a worker has released the block's list, the helper signs that block again and not its replacement.
+If restores leave one ledger ending with a block and the other with its replacement, the helper adopts the leader's state. If a worker has recorded the helper's block, the leader adopts the helper's.

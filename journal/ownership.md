@@ -46,3 +46,10 @@ Only a declared length above 1 MiB, which no catalog produces, is still rejected
 
 "Accepting uploads" came from the directory that the scheduler had last broadcast, and the rows from the workers' latest
 reports. A new primary broadcasts no directory for 1.5 s. The headline is now a function of the status that it heads.
+
+## The rules in 0.5.0
+
+A directory without that file, such as one from version 0.2.2, is bound only if its contents belong to the node. A worker's
+files are stored under their deployment's ID. A coordinator replays its ledger in memory, and requires that both operators
+of this deployment signed it and that its own party wrote the log. If the ledger is unreadable, start the coordinator with
+an empty directory, and it catches up from the others.

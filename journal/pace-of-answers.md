@@ -59,3 +59,9 @@ plus four times the age of the overload, so the same burst gets 1 to 5 s, and lo
 - Phones that all wait 5 s still give a p99 of 3 to 30 s in the model.
 - If a publication takes longer than a round takes to fill, admitted uploads wait for it. Reserving their room in the second round needs a count of the sessions between fetch and upload.
 - Refusals cost a TLS handshake on threads that outrank the kernels. At about 25 times the capacity, with 12 workers on one CPU, publications took 20 to 45 s. That was before these changes.
+
+## The rules in 0.5.0
+
+Scans have nearly the same scheduling priority as the evaluation of uploads. [Totals](../docs/design/totals.md#publication-beside-requests) says when a
+publication goes ahead of both. Every answer leads to an upload, so a worker holds its answers for up to 2 s while 64 of its uploads for each core,
+or 128 in all, are being stored and evaluated (`worker/admission/window.rs`).

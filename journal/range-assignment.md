@@ -78,3 +78,18 @@ With noise, at 2,000,000 rows in 3 ranges, the largest worker had 577 MiB of the
 
 A build of the index over 30,000,000 synthetic rows, alone in a process, peaked at 54 bytes a row, and took 209 s of CPU time. Its clustering took 67 s on four threads.
 No cluster of that size ran on this machine.
+
+## The rules in 0.5.0
+
+| Decision | Rule |
+|---|---|
+| K | The fewest ranges that fit the smallest worker's [memory](../docs/reference/operations.md#memory-and-descriptors), and at least `min_range_count`. A growth or a new rule raises it at once. It falls after 10 minutes, or at once if it exceeds the workers. |
+| A new worker | Gets the range with the most rows for each worker. Each range is spread over the zones. |
+| A range without an active worker | Takes one from the range that can best spare it. |
+| Balance | Every 15 s one worker may move to the busiest range, unless a sealed round is unpublished or batches were repeated in that time. |
+| Roles | A range has them from 8 workers on, in an operator that is large enough. |
+
+A worker whose range changes drops its accumulators and loads another table. Sessions wait while all do so, after a change of K. A new primary learns the ranges from the workers.
+
+With several [ranges](../docs/design/architecture.md#ranges), all of this happens once for each range. The worker that has the segment sends it to one worker of every other range, which stores no copy,
+and combines their terms of both checks (`worker/ingest/delegation.rs`). They get only each key's root, and the proof stays with that worker. A lost worker's batches are evaluated again only for its range, and a shard is summed only from its range's accumulators.

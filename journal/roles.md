@@ -65,3 +65,27 @@ policy's placeholder. We first blamed hedging. After the fix, 1.3% of the leader
 
 Niceness 3 was kept, and none of the others. The window trades throughput for latency. Asking three workers for their backlog was never measured
 by itself.
+
+## The rules in 0.5.0
+
+In every round a worker that answers fetches receives a serving table, and a worker that evaluates uploads sends an accumulator. Each is
+about 160 MB at 2,000,000 rows, however few sessions the worker has had. So from 32 workers on, the primary gives each worker only one
+of the two jobs (`scheduler/roles.rs`). In a smaller operator every worker is **combined**, and does both.
+
+| Role | Holds | On the leader | On the helper |
+|---|---|---|---|
+| **Serving** | Serving tables | Talks to phones, answers their fetches and stores the first copy of their uploads. | Answers relayed fetches. |
+| **Evaluating** | Accumulators | Stores the second copy of a segment, and evaluates it (`worker/ingest/delegation.rs`). | Stores and evaluates relayed segments. |
+
+An evaluating worker gets each version's widths and public checked rows from a serving worker (`worker/aggregation/widths.rs`).
+
+Roles add few bytes, because the second copy has to be sent in any case. Every worker still stores blobs and builds shards, and every
+leader worker still accepts every request. Service discovery lists only serving workers, unless only others have disk space, and an evaluating worker that gets a fetch from
+a load balancer forwards it. A serving worker evaluates a segment itself if both copies would otherwise be in one zone.
+
+Each worker reports its **utilization**, which is the share of its cores that it has no way to use in addition. Every 15 s the primary takes each worker's median, chooses the number
+of serving workers that promises the most throughput, and sends fewer phones to a serving worker that is busier than the others or refuses more. Each role keeps at least a
+fifth of the workers, spread over the zones. A new primary learns the roles from the workers.
+
+Before a worker sends a batch to another, it asks three of its neighbors for their backlog and chooses the least busy one
+(`worker/network/balancing.rs`). That evens out machines of different speeds, and avoids a worker that has stopped or whose disk is slow.

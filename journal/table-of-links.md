@@ -62,3 +62,15 @@ The count covers the detector, the table, routes, leadership, check-ins, gateway
 
 The voting, the bulk check-ins and the rule on evaluation rates are gone. 200 seeds of the progress checker pass without that rule, because leases find a slow worker.
 The rules for stalls and slow disks stay: they act within 2 s, also between rounds, and name the cause. So does `task_failed`, because no lease covers a sum that fails its hash.
+
+## The rules in 0.5.0
+
+Each report of a worker lists the workers that neither it nor its proxies reach, and the neighbors in the other operator that answer it. Two workers
+conflict if either lacks a route to the other. The primary forms partitions without a conflict, and keeps the best (`health/links.rs`). In this order, that one
+
+1. has `copy_count` workers with disk space,
+2. reaches the other operator's active workers,
+3. has the most workers that are active now, and then the most workers.
+
+If the two operators keep different zones, the helper changes its choice. The leader changes only if that has not happened after 10 s.
+The coordinators carry the files that only cordoned workers have.

@@ -63,3 +63,12 @@ preempted pass could be the whole evidence. A rate now needs three passes. The c
 A part of a further pass was first named by its index. A new primary divides a pass differently, and took a result that the former primary
 had ordered for its own part with that index. The total then never matched the list, so nothing wrong was published, but nothing was published at
 all. A part is now named by the multiset hash of its uploads, which is also compared at every read.
+
+## The rules in 0.5.0
+
+| The upload | The worker then |
+|---|---|
+| Enters the predicted round | Has nothing left to do. |
+| Enters another round | Subtracts it from one accumulator and adds it to the other. |
+| Fails a check, is a duplicate, or is in no block after 10 s | Subtracts it. |
+| Arrives while the open round is nearly full, or before the round's widths are known | Only checks it, and adds it once its round is known. |

@@ -1,4 +1,4 @@
-//! Runs the disaster drill of `docs/reference/operations.md` as it is written.
+//! Runs the disaster drill of `docs/guide/recovery.md` as it is written.
 #![cfg(target_os = "linux")]
 
 use std::fs::{self, File};
@@ -14,8 +14,8 @@ use crate::support::{PROGRAM, TEST_TIMEOUT};
 
 #[tokio::test]
 async fn the_documented_disaster_drill_ends_with_a_passing_audit_that_shows_the_losses() {
-    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/operations.md")).unwrap();
-    let section = page.split_once("### A disaster drill").expect("the section exists").1;
+    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/guide/recovery.md")).unwrap();
+    let section = page.split_once("## A disaster drill").expect("the section exists").1;
     let script = section.split_once("```sh\n").and_then(|(_, rest)| rest.split_once("```")).expect("it has a script").0;
     let directory = TempDir::new().unwrap();
     let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
