@@ -78,3 +78,26 @@ Two missed a progress deadline: one had no catalog update, and the other waited 
 A language model that had not written the code reviewed it. Its most serious finding was in the first guide for apps, which took a track's row from the leader's responses for an account.
 The leader could then give one phone rows of its own. It also noted that a rating which moves to a re-added track is sent twice. The guide and the threat model now cover both.
 The limits first counted by calendar day, which allowed twice as much around the end of one. They now count the last 24 hours.
+
+## What the leader can look for, in 0.5.0
+
+| The leader could look for | Why it is not there |
+|---|---|
+| The only contributions to removed rows, or to new ones | A phone sends the same rated rows whatever their status. A removed row also keeps its cover, and still uses up a slot. Removing any set, even nearly all rows, thus changes no row's expected number of contributions. |
+| A seed in a contribution, or in the phone's other rows | Training clips a seeded row to what its own contributions can have added, which is zero before the first. Until then an update is exactly the same with and without the seed, and so are the entries of the Gram matrix. |
+| A seed on a track that listeners rate | A seed goes only to an unassigned row with at most 8 contributions, whose clipped sums are as short as those of any row with so few. |
+| A seed that makes a row frequent, or attracts cover | It has no counts, and only recommendations read its prior. |
+| One gradient without noise among cover | Under the rating rule a removal changes nothing in a frequent row. |
+
+What remains:
+
+- On a removed rare row, an earlier upload has its usual signal share of at most 5%, and later ones are cover. The signal of the later uploads' other rows also changes, because their taste and the Gram matrix omit the removed tracks.
+  The noise is the same on both sides, so this is the difference between a rating and cover, which the sums [already show](../docs/design/privacy.md#measurements). Under the rating rule, removing most rare tracks also shortens the gradients
+  that hide each other in frequent rows. The helper allows a quarter of the rows in any 24 hours, and each removal is in the signed records.
+- Only a later upload has cover on the new rows. A phone that is alone on that side and happens to draw one shows that it had a free slot, so no rating was waiting. That names no rated row.
+- Assigning rows spreads cover over them, but never more thinly than over the whole catalog, whose size both operators have approved.
+- A forged or real contribution to an unassigned row lets training see a later seed there, as strongly as up to 8 contributions. The forger could have chosen that direction itself.
+- Tracks that the app maps to unassigned rows get ratings and no cover.
+- Seeds and removals steer recommendations, as the owner of a catalog can anyway. A modified client can raise a seeded track's prior by lengthening its sums.
+
+The tests are in `crates/duet-model/tests/catalog.rs`. The differential-privacy bound holds for any rows, so that mode clips no seed.

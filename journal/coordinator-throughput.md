@@ -95,3 +95,19 @@ At 2,048 rows a session still costs about 10 ms, because an upload shrinks only 
 flat: no symbol had 4%. With 5 to 20 ratings and shared connections, the machine just carries the rate, and that scenario
 is the committed one. No server change was needed for it. A run with spare CPU, which needs a second machine for the
 phones, has not been made.
+
+## Memory and disk by round, in 0.2.0
+
+Memory and disk level off. The leader's primary in the two runs:
+
+| Round | 100 | 200 | 300 | 400 | 500 | 600 | 700 | 800 | 900 | 1,000 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Resident MB | 140 | 187 | 221 | 204 | 235 | 216 | 256 | 242 | 254 | 202 |
+| Disk MB | 71 | 147 | 290 | 293 | 293 | 294 | 294 | 294 | 294 | 293 |
+
+| Round | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 |
+|---|---|---|---|---|---|---|---|---|
+| Resident MB | 244 | 327 | 367 | 412 | 526 | 458 | 454 | 475 |
+| Disk MB | 138 | 301 | 301 | 320 | 320 | 338 | 337 | 337 |
+
+In the 1,000 rounds, no sample of another coordinator exceeded 284 MB of memory.

@@ -61,7 +61,7 @@ exceed the width, and that a false checksum reveals its upload's rows.
 | Padding | Padding rows are active leaves with the value zero. Unused slots are random. An absent key of a vector adds nothing. |
 | Slots | The argument for the Z-order slots holds for a random permutation, and so for runs of adjacent rows. |
 | Fused check | It covers every position below the row count. Later leaves have the weight zero and reach no total. |
-| Changed openings | They reveal two masked values at one challenge, which [keys.md](../docs/reference/keys.md#privacy) now says. |
+| Changed openings | They reveal two masked values at one challenge, which [keys.md](../docs/design/key-security.md#privacy-of-the-sparsity-check) now says. |
 | Server kernels | In the source, indices depend only on public slots and rows. Table lookups have secret entries and public indices. |
 | Compiled kernels | In an x86 release build, every mask register holds a constant, and no vector is tested or moved to a bit mask. The two gathers take public offsets. |
 | Fetch tag | Every byte of an answer is tested, with one result. Any error passes with probability at most 2^-62, whatever the rows are. |
@@ -136,7 +136,7 @@ Adjacent rows are no special case, because every catalog permutes its rows befor
 
 | Part | What holds |
 |---|---|
-| Shared tree | The code keeps all six [conditions](../docs/reference/keys.md#one-tree-for-a-session). A fetch key is sent again only if no answer to it failed verification. |
+| Shared tree | The code keeps all six [conditions](shared-tree.md#the-six-conditions). A fetch key is sent again only if no answer to it failed verification. |
 | Sizes and timing | The omitted length is a constant of the catalog, and a cache miss does not depend on rows. The send times are drawn before the slots are assigned and the payloads solved. |
 | Payloads | The two zero payloads are in different graphs, so both can be roots. A forest keeps the map from expansions to payloads one to one. |
 | Soundness of the check | The sibling products are fixed before the challenge, so a false one adds a constant and removes no pole. Both siblings keep their own weight, also at an odd row count. |

@@ -48,3 +48,12 @@ rounds of Last.fm took 53 s. The 8 cores were shared, so these show only that th
 No faster sampler was benchmarked. Any other one gives other noise for the same seed, so workers of two versions could
 release two draws for one round, and their mean has less noise. A change would need a sampler version in the signed
 parameters. An update of `prio` or `rand` could do the same unnoticed, so a test now pins the output.
+
+## The rating rule's RMSE in 0.2.2
+
+The rating rule of version 0.2.2 had this RMSE after 10 epochs of one round each. On the two small sets it loses half or more of what training gains, and ranks worse than popularity.
+
+| Epsilon (multiplier) | Generated: 20,000 listeners, 1,000 tracks | MovieLens 100K | Amazon Digital Music |
+|---|---|---|---|
+| 10.2 (2) | 0.6689 | 0.9875 | 0.9364 |
+| 3.7 (5) | 0.6948 | 1.0119 | 0.9596 |

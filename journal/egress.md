@@ -109,3 +109,8 @@ The code makes it cheap. A key with its own tree and 4 active leaves can keep al
 
 It would save a third of the egress, not half, because the fetch still needs 296 rows. The kernels' time depends on the catalog and would stay. It gains nothing in the first epoch. The work is in the envelope: the length of an upload
 would depend on its header, so admission and segments need two sizes. It is the largest remaining gain in bytes.
+
+## The relay's rules in 0.5.0
+
+The leader omits the same levels from its relay. The helper's worker that answers a fetch keeps them for 20 s if that memory has room, and says so. For 12 s the leader names that worker instead of sending them, and the helper's
+evaluating worker takes them from it. If that fails or takes 500 ms, the leader sends the whole segment, and omits nothing for 5 s. Both operators store the levels in any case.

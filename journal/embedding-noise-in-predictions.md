@@ -53,3 +53,16 @@ Further changes of the training rule were measured with seed 8, and none was kep
 **Cost.** A fit has one more matrix-vector product for each rating.
 
 **Tests.** `embeddings_that_hold_only_noise_cost_less_than_half_a_percent` and `large_listener_biases_are_learned_from_small_libraries`.
+
+## The prediction in 0.5.0
+
+**Prediction.** The embeddings hold privacy noise, so `Listener::fit` regularizes differently. Its ridge is 0.12 plus the mean eigenvalue of the Gram matrix, and it applies
+the ridge's shrinkage twice. It then scales `p` by how well that predicts each of the listener's ratings from the others. The penalty on `c` is `w / (0.25 + 0.1 mean(z)^2)` instead of 2.
+Of `N > 300` ratings, a phone uses 300 evenly spaced quantiles, and multiplies the 0.12 by `max(0.1, 300 / N)`.
+
+Before that fit, the phone calibrates the biases, except in the differential-privacy mode. It regresses `z` on `b` and on `C / (C + 30)`, both centered, and adds the result to every track's bias.
+The two slopes have the priors `cbrt(w / 0.7) - 1` and 0, with the penalties 15 and 2.5.
+
+**Ranking.** `Listener::rank` orders candidates by `ln(1 + C) + b + q.p + k cos(q, m)`: popularity, the predicted
+rating, and similarity to the rated tracks. `k` is at least 1.5. It is the amount by which the rated tracks' own cosines exceed the
+candidates', divided by the variance of the latter, so embeddings that separate them well outweigh popularity.

@@ -61,3 +61,19 @@ Most of these were found with a queueing model in virtual time, which is now the
 - A burst at a new cluster on a long link is still refused while the limits grow, and those phones get windows for 25 sessions a second. With 1,500 at one worker, the slowest fetch took 48 s.
 - Phones that all train for 5 s between their fetch and their upload make the queue of uploads oscillate, up to 17 s in the model. The bottleneck stays busy.
 - A worker has one role. With 8 workers the best split was 2.3 serving ones, and 2 or 3 left the other role a third idle.
+
+## The rules in 0.5.0
+
+A worker limits its uploads in progress to their measured throughput times a target latency, whichever worker, link, disk or coordinator is the bottleneck. The target is 1 s,
+plus 0.5 s for each million rows a thread, or three times the shortest latency if that is more. Fetches have such a limit too. While uploads queue, answers to fetches
+leave at the rate of the acks, so sessions wait before their fetch. Otherwise that rate can double every 3 s, from one answer in 10 ns for each row a thread. A publication's transfers lengthen that latency, so uploads give way to them. If the shortest latency is in doubt,
+all workers send one request at a time for two round trips, at most once in 30 s.
+
+The time for the requests beyond both limits is the worker's **backlog**. Above 3 s it refuses fetches,
+each with a window in which to return, which is centered on at most 3 s plus four times the age of the overload, and above 16 s of uploads also those. Both are refused before the body. A request that was admitted and then
+finds the rounds or a queue full, or its version still loading, is held for up to 20 s. If an upload is refused after that, the worker keeps it
+for the phone's retry. A slow body is refused while it arrives once an outage has lasted 10 s.
+
+Such a refusal has a **ticket**, which authenticates its time and the token's subject. The phone sends it with each retry, and any worker accepts it for 20 minutes. After a wait of `t` seconds a request has the
+**priority** `t / (t + 30)`. A fetch's limit on the backlog and any request's wait for a free round grow by that fraction of 2 s, and the request may use that fraction of a reserved eighth of the memory for bodies.
+The devices that have waited longest thus keep the backlog above the limit of later ones. Each worker takes a ticket for one admitted request, and a device that exceeds its own limits gets none.

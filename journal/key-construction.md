@@ -65,3 +65,42 @@ These were decided by counting operations and bytes. The alternatives were not b
   counter, and they lie on distinct AES diagonals, which the update kernel uses.
 - **120-bit seeds** would make a word exactly 16 bytes, and **half-tree** expansion would halve the tree's AES. Both
   weaken the security argument for about 2% of the bytes or of the time.
+
+## The failure bound of the slots
+
+Model the permutation and the hash as random, and fix any 300 rows independently of them, adjacent or not, in one section or in many. Their
+positions are 300 independent draws, each uniform in its section, conditioned on being distinct.
+
+First ignore that condition. The ancestor of a uniform position covers a part of its section in proportion to its
+probability, and `point` is uniform within that part. So the 24 top bits of `point` are uniform, and the ancestor's 4 slots
+are uniform and independent. If two draws share an ancestor, give the second a hash of its own, which only adds a node to
+the matching. The level then has 300 nodes with independent uniform slots, and fails with probability below 2^-42.8.
+Rounding makes each node's slots at most 1 + 2^-16 times as likely as uniform ones, which adds less than 1% to that.
+
+At worst all draws are in the smallest section. They are then distinct with probability above 1/2 at 65,536 rows, and 0.95 at 1,048,576. The condition therefore at most
+doubles the bound, to 2^-41.8 at every level. Smaller catalogs would lose more, which is why they keep independent slots.
+
+## The failure bound of the payloads
+
+Matroid partitioning finds such a choice whenever one exists. None exists only if some `k` leaves have edges whose ranks in the two
+graphs add up to `k - 1`, and then each of their slots belongs to at least two of them. Three leaves with the same four slots would be
+such a set, with probability 2^-29.6 under independent slots. So the hash gives every leaf its own **cell**, or combination of four
+slots: at most `G` consecutive positions can fall into one segment, and their digits differ. With several sections, the leaves that can fall into a block have distinct inputs of `permute`, all below `1331 G`.
+
+Model the permutation and the hash as random, and let `M = G S` be the number of cells. The positions that can fall into a segment do
+so independently, with probabilities that add up to `N / S`, and the shuffle sends them to random cells. By Maclaurin's inequality, any
+`k` given cells then all have a position with probability at most `(N / M)^k`. They all have an active one with probability at most
+`300! / (300 - k)! / M^k`, as under independent uniform slots, divided by the probability that `k` uniform positions are distinct. So a
+union bound over the sets of distinct cells applies:
+
+| Sets | Bound at `G = 13` |
+|---|---|
+| Small ones, mostly six leaves that combine two edges of one graph with three of the other | 2^-43.4 |
+| Large ones that are connected in both graphs, and so cover `k + 1` slots | 2^-42.2 |
+| Large ones with a small further component | 2^-45.0 |
+
+The division at most doubles the last two rows, so the assignment fails with probability below 2^-40.7, and below 2^-41.4 at
+2,000,000 rows. The table sums the leading terms of each kind numerically. Each further component makes a term about 7 times smaller.
+
+With several sections, 300 independent positions have independent uniform blocks, and distinct positions in a block get random distinct cells of at least 17,303. No block has 13 of them, except with probability 2^-67, and then
+that is at most 1.1 times as likely as under independent slots. Distinct positions again cost a factor of at most 2. The whole table times 2.2 is below 2^-40.4, and with the default sections of 1,048,576 rows the bound is 2^-41.3.

@@ -70,3 +70,20 @@ Each row compares two loads that ran at the same time, on two cores each.
 | Release | 1.7 | 65 and 280 | 46.2 and 46.2 |
 
 In the first two rows other processes competed for the same cores, and the higher load was ten times the capacity.
+
+## 2,000 phones that wake at once, in 0.3.0
+
+| 2,000 phones wake within 10 s | `--round-deadline-ms 600000` | `--round-deadline-ms 2000` |
+|---|---|---|
+| Acked within their first call | 2,000 | 2,000 |
+| Last ack | 43 s | 83 s |
+| Mean request bytes of a phone | 208,537 | 212,981 |
+| Most request bytes of a phone | 217,591 | 217,603 |
+
+For the next table phones woke for 60 s, with `--round-size 500` and `--retry-seconds 15`. The two loads ran at the same time on different
+cores, which were swapped for the second run. Every phone that was not acked was refused as overloaded, and the SDK gave it a time to return.
+
+| Sessions offered a second | Acks a second from 10 s to 60 s, first run | Second run |
+|---|---|---|
+| 65 | 30.9 | 46.2 |
+| 280 | 30.5 | 46.2 |

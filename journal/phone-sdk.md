@@ -56,3 +56,37 @@ cores throughout, which hid the gain of each change by itself. The remaining pro
 The ID hashes the `f64` rating mean. serde_json's default parser can be one bit off, so a deployment read from JSON had
 another ID than the one written, for example with a mean of 3.7649424428093052. Round numbers in every earlier test hid
 this. The `float_roundtrip` feature fixes it.
+
+## Diagnoses, state and expiry in 0.5.0
+
+The four diagnoses end a call without waiting for `retry.timeout`, once every worker that service discovery tried has failed in
+the same way twice. A worker that cannot be reached counts only if the deployment file lists it. A portal that only drops or resets connections looks like an outage, and gives `Unavailable`.
+
+If a worker answers with an error code that the SDK does not know, the phone acts on the problem's `outcome`. It drops a
+`rejected` upload, and retries any other.
+
+| Contents | Written |
+|---|---|
+| the device's private key | at the first open |
+| the highest version seen, of the model and of the index | before the rows of a fetch are returned |
+| the outbox: one sealed upload | before its first attempt, once the phone has evaluated both shares and found its rows. A memory error fails the call with `Unavailable`. |
+| the phone's training history for each rated row and cover row | in the write that fills the outbox |
+| up to 4 uploads that await a [signed expiry](../docs/reference/sdk.md#an-upload-without-an-ack) | when one leaves the outbox without an ack |
+| the worker at which the next session starts | with the ack, or after a deferral |
+| the count of bytes that sessions have sent in this round | when a call fails, or the phone is closed after a cancelled one |
+| the same count for `recommend` | before its first fetch, and after its last |
+
+A second file, `sent-count`, holds the sessions' count until `state` has it. Each attempt of a session adds its whole body there once it has
+a connection, and corrects the count afterwards. The file has 64 bytes and is overwritten in place without a sync, so it outlasts a kill but may not outlast a power loss.
+A damaged file is ignored. An app's own `Storage` keeps this value only if it implements `load_sent_count` and `store_sent_count`.
+A phone that can write neither value sends nothing, and fails with `Storage`.
+
+A third file, `cache`, holds the [home screen](../docs/reference/sdk.md#the-home-screen)'s tracks. A damaged one counts as absent. An app's own `Storage` keeps it only if it implements `load_cache` and `store_cache`.
+
+| The upload | The phone |
+|---|---|
+| Has expired, by `max_staleness` or a co-signed change | Gets the signature in the same call, once the last round that could hold the upload is published. `run_session` then trains again if the upload was from an earlier call, and `flush_outbox` fails with `Rejected`. |
+| Is rejected for another cause, such as the range check | Continues its sessions, and asks at the start of each. The signature exists `max_staleness` rounds later. |
+| May be in a list that is past its retention | Keeps it in the history. |
+| Is past `max_staleness`, and its outcome has been unavailable for a day | Empties the outbox, fails with `Rejected`, and asks at the start of each session. |
+| Was sealed by an earlier release | Does not send it, but asks for its outcome. After an expiry of an upload of 0.3.0 or 0.4.0, it sends again only the rows that were new in that session, because those releases kept no earlier history. |

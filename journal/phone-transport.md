@@ -32,3 +32,18 @@ so a phone stores a worker, drawn by weight, at which its next session starts. A
 
 A worker cannot see whether a phone came through a load balancer. It assumes so if it has no `--url` and the request's host is no worker's URL.
 A DNS alias looks the same, and keeps phones on the workers behind it.
+
+## The timeouts in 0.5.0
+
+| Setting | Default | Effect |
+|---|---|---|
+| `probe_delay` | 1.5 s | A request pings its worker once in this time, or three times once a pong has been late. It ends if no byte arrives for `probe_delay + connect_timeout`, plus three times the longest delay that the link has shown. A paused worker thus costs 4.5 s, and neither a busy worker nor a link of 12 kbit/s is abandoned. The limit is four times as long while no other connection gets an answer either. |
+| `response_timeout` | 30 s | The longest time without progress, for a worker that does answer pings. It is twice as long while a ping is unanswered, because TCP may be resending a packet. After a third of it, each pong on an idle link makes the phone ask whether that worker is out of service. |
+
+## Pings and second connections in 0.5.0
+
+The body travels in TLS records of 4,000 bytes. The worker repeats `100 Continue` as they arrive, and the phone pings every 1.5 s, or twice a second once a pong has been late. Any byte from the worker shows that the
+connection is alive. The phone gives up after a silence of 4.5 s, plus three times the longest delay that a ping has met on this link.
+In the last 1.5 s of that limit it asks another worker for service discovery. Until one answers, the link may be the cause, and the limit is four times as long.
+Otherwise it opens a second connection during a request only to ask another worker whether this one is cordoned: if the worker is slow to answer a ping, or answers pings but has not advanced the request for 10 s.
+Neither counts if the ping or its pong was queued behind other bytes. Service discovery also asks another worker after a third of `connect_timeout` without a TCP connection, or twice that long after the last packet of the handshakes.

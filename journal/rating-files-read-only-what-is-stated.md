@@ -34,3 +34,27 @@ numbered columns and an example, so that costs one more command.
 - The decoding of bytes is unchanged. Windows-1252 is documented input of a released version, and Book-Crossing is published in it.
 
 The reader went from 1,843 lines to 1,315.
+
+## What is refused in 0.5.0
+
+Any other file is refused with the line and the cause. These options settle it, and each applies to both the training file and the test file:
+
+| Cause | Option |
+|---|---|
+| The file does not follow those rules. The error lists its columns. | `--columns 2,1,3`, or `--columns 2,1` for a log |
+| A file without a header has a comment that names a role, a first field such as `id`, or 100 lines and no repeated user, like row numbers. | `--columns`; for the first two also `--header false` |
+| With `--header true`, a comment names the columns and the line below it has a number. | Omit `--header`, or remove the comment |
+| A line has more or fewer fields than the header or the first line, or a first line of data spans several lines with no header above it. | `--columns` |
+| Every rating is at least 10,000,000, like a date or a timestamp. | `--columns` |
+| An ID is `NA`, `NaN` or `NULL`. | `--columns` reads it as an ID |
+| One file has no header, and also fits the other file's columns, which are not 1,2,3. | `--columns`, or add the header |
+| Two separators split the lines into ratings, as in `ann,music::track::17,5`. | `--separator` with `comma`, `tab`, `semicolon`, `double-colon`, `pipe` or `space` |
+| A line starts with an unquoted `#` or `%`, and has the fields of a rating, as in `#1fan,7,5` or, below another line of the table, `#1fan,7,`. | `--comments true` skips such lines, and `--comments false` reads them |
+| With a tab or `::`, some quotes seem to enclose fields and others to be part of an ID, in one file or between the two. | `--quotes true` reads them as in CSV, and `--quotes false` keeps them |
+| The first line is `0,1,2`, or it has no number but resembles the data, or the first line of a log has no digit and no known names. | `--header true` or `--header false` |
+| A rating is like `1,234`, or it is like `2.400` among whole numbers or play counts. | `--decimal-separator point` or `--decimal-separator comma` |
+
+Other faults must be corrected in the file: a missing or invalid field, a quote that is not closed, an ID that is `\N`, `<NA>` or `#N/A` or was
+rounded to `9.78044E+12` or `1.23456e+07`, and test IDs that mostly match only in another notation, such as `7.0` for `7`.
+A file may be compressed with gzip. A Parquet file is read like a table whose header has its columns' names, so line 2 is its first row.
+Other compressed files, JSON and workbooks are recognized and refused.

@@ -43,3 +43,21 @@ So the default is 8. Rounds of 200,000 phones were not measured, and their popul
 | The deployment ID hashes the settings | A new hash domain for new deployments; an encoding that omits 64 | The second, because one codec also keeps a stored `Listener` readable. Another unit follows the byte 2, which no `Option` starts with. |
 | A hand-written `duet.toml` without the key may be old or new | Require the key; look for an existing profile; a new format version | The format version. Requiring the key breaks every file, and an import computes its hash before any profile exists. |
 | `model.npy` has nowhere to name its unit | Read `report.json` beside it; always write unit 64 | Unit 64. A file that was moved would otherwise decode 8 times too small, with no error. The conversion is exact. |
+
+## The units 64 and 8 on five data sets, in 0.3.0
+
+| Data set | Rounds an epoch | Seeds | RMSE at 64 | RMSE at 8 | Fit at 64 | Fit at 8 | Fit at 8 in the worst epoch |
+|---|---|---|---|---|---|---|---|
+| MovieLens 100K | 1 | 5 | 0.8972 | 0.8972 | 57.9% | 98.8% | 94.0% |
+| Amazon Digital Music | 1 | 5 | 0.8923 | 0.8923 | 87.2% | 99.99% | 99.9% |
+| Last.fm 2K | 1 | 5 | 0.8097 | 0.8098 | 90.3% | 99.99% | 99.96% |
+| goodbooks-10k | 200 | 1 | 0.8293 | 0.8293 | 94.6% | 99.8% | 97.9% |
+| Million Song Dataset, 10,000 songs | 200 | 1 | 0.7545 | 0.7545 | 97.8% | 99.98% | 99.8% |
+
+"Fit" is the share of all rows, over all rounds of 10 epochs, whose total fits in 8 bits in the embedding lanes and in 16 in
+the others. goodbooks-10k is by Zygmunt Zajac (2017), and the play counts are from the Million Song Dataset Challenge
+(McFee et al., 2012). To repeat a line, run:
+
+```sh
+cargo run --release -p duet-training --example compare_units -- TRAIN TEST ROUND_SIZE SEED_COUNT
+```

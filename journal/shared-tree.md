@@ -73,3 +73,14 @@ A caller's own rows get a new tree even if the last fetch happened to request al
 The simulator's throttled uplink sent the whole request under the length of the shorter body. So the first attempt of all 360 uploads in `slow-workers.toml` failed, and the
 median upload took 1.29 s instead of 0.60 s. Phones then avoided the healthy workers, and the slowest upload took 2.8 to 13.8 s in five runs, against 2.3 to 2.8 s before the shared tree.
 We first blamed a busy machine, and then the rarer pings. The uplink now throttles the body that it is given.
+
+## The six conditions
+
+| Condition | Reason | How it is kept |
+|---|---|---|
+| A tree gets one set of lower levels. | Two sets would differ only in some of their words, which shows the active slots. | Their randomness is drawn with the tree. Generating the update consumes the tree, which cannot be cloned or stored, so a phone that trains again takes a new one. |
+| `leaf_nonce` is drawn for each update key. | Two proofs under one share would reveal all rows, and two payloads under one mask their values. | The leaf key and the helper's proof share depend on it. |
+| The selection bits have an AES key of their own. | Under `node_key` they would have the same masks as the next level's words. | [`selection_key`](../docs/reference/fetch.md#the-key) |
+| A tree whose fetch failed verification is dropped. | Its state differences are the keys of the answer's tag, and each serves one answer. | The SDK keeps the tree with its fetch key, and drops both. |
+| Of a fetch, a worker caches only public words, for the device key that signed them. | With cached roots, a leader could have the helper evaluate levels of its own below the phone's tree. | The upload seals its roots again, bound to the hash of its whole public share. |
+| The upload's ID and signature cover the whole key. | No operator depends on the cache for what it checks, stores or applies. | The worker inserts the levels as it reads the body, and the outbox holds the whole upload. |

@@ -181,3 +181,21 @@ choice of experiment. Without churn every listed device has had the same number 
 
 With a constant step the method names the newest devices. They do have more rare rows left, which is the advantage that remains,
 and 1.6 on Amazon with churn. The step on a frequent row still decays with the phone's repeats. Such a row is alone only just after it loses its raters.
+
+## Further measurements of 0.2.2
+
+The next figures are from version 0.2.2, whose step on a rare row decayed, and without the method that matches lengths. The first
+line is a 200th of 40 million listeners, 2,000,000 tracks and 200,000 phones a round, and 90% of its singleton updates are cover.
+
+| Data set | Round size | Seeds | Linking in a round | Across rounds | From ratings | Naming / chance | Test RMSE |
+|---|---|---|---|---|---|---|---|
+| Generated: 200,000 listeners, 10,000 tracks | 1,000 | 1; naming 3 | 0.02% | 0.00% | 0.20% | 1.22 | 0.6628 |
+| Generated: 20,000 listeners, 2,500 tracks | 1,000 | 5 | 0.01% | 0.00% | 0.00% | 1.27 | 0.6667 |
+| | 1,000, churn | 5 | 0.03% | 0.02% | 0.03% | 1.43 | 0.6948 |
+| Generated: 10,000 listeners, 1,250 tracks | 1,000 | 4 | 0.02% | 0.02% | 0.00% | 1.32 | 0.6598 |
+| MovieLens Latest Small | all | 20 | 0.18% | 0.40% | 0.44% | 1.00 | 0.8751 |
+| FilmTrust | all 1,495 | 20 | 0.33% | 0.25% | 0.89% | 1.00 | 0.7847 |
+| | 499 | 5 | 0.42% | 0.12% | 1.18% | 1.45 | 0.7870 |
+| | 187 | 5 | **1.14%** | 0.10% | 2.42% | 1.19 | 0.7909 |
+| Amazon Office | all 3,699 | 5 | 0.21% | 0.42% | 0.70% | 1.00 | 0.8727 |
+| | 1,233 | 5 | 0.09% | 0.02% | 0.20% | 1.22 | 0.8765 |

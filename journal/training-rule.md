@@ -99,3 +99,8 @@ Ordering by predicted rating lost to popularity everywhere, because a rating doe
 A weight of 1.5 beats popularity on all five sets. The first rating generator chose tracks independently of taste, and
 there the ranking lost to popularity (0.232 against 0.315), because the cosine is then noise. The generator now lets
 taste affect what is played, as the real sets do.
+
+## Its cost in 0.2.2
+
+On one AMD EPYC core, at best of repeated runs, training on 300 rows takes 0.9 ms and generating 2,000,000
+initial rows takes 0.17 s.
