@@ -50,3 +50,29 @@ A run of 2,000,000 sessions then takes about 35 MiB.
 
 At 2,000,000 rows a model is 544 MB, and the check downloaded each version from both operators. Both operators' records hold the model's hash, and are compared,
 so the helper's rows prove only that it still has them. The check now takes only the last model from the helper, which nearly halves its downloads.
+
+## `duet load` and `duet check` in 0.5.0
+
+**Keys in advance.** With `--pregenerate N`, a machine generates the keys of its first N phones before the start, and the cluster need not be up
+yet. That saves about 2 ms of each session's CPU time during the run, and takes 0.25 MB of memory for each session. It requires an `updates.source` other than
+`"rule"`. Every key is still used once, and is sealed, signed and sent by the SDK on a new connection. While such keys remain, 2% of the sessions run on
+returning phones instead of half, and `fetch_ms` does not include key generation.
+
+**The end of a run.** A single shard stops as `duet simulate` does. Several shards each upload as fast as they can until their
+acks name the *extra round*, the one after the last full round. Each adds at least its part of `extra_uploads` or of the
+[minimum size](../docs/reference/configuration.md#the-minimum-size-of-a-round) after rounds of `phones_per_round` to that round, and at most its part of `phones_per_round`, so the round can always be sealed. A shard
+therefore has at most its part of a round in the upload phase, and the wait for that limit is in no latency figure. Sessions
+that have not uploaded by the end are dropped, so the last full round is published on a cluster that is becoming idle.
+
+**Consecutive runs.** `duet check` seals the extra round. To start another run before the check, run
+`duet seal --config leader/duet.toml`, and give the round that it prints as `--first-round`. Two runs that share a round
+both fail their checks. With too low a `--first-round`, several shards run fewer rounds than the scenario has.
+
+**The check.** `duet check` makes the P1 and P3 checks and the first three P2 checks on the rounds from the first to the last
+that acks or lists an upload of the run. It reads all later lists to find that last round, so an upload that is applied again
+later is found. It downloads every list and record from both operators, every model from the leader, and the last model from the helper.
+Only the times in its report depend on the machines' wall clocks.
+
+**The load on the servers.** All shards together ask the leader's workers for the latest version 50 times a second. Only
+one-sided uploads need the coordinators: one status query from each shard before it starts, and then one in 2 s from all shards
+together. A shard uses the up to 32 workers that service discovery last listed.

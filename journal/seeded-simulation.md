@@ -112,3 +112,56 @@ total has only one value. The old one also duplicated messages, which a call ove
 One seed in 1,200 failed the progress check without a fault in the product. Of a helper's three workers, one was cordoned for two wrong results and another had a full
 disk, so uploads were rightly refused. The checker counted the first as healthy, because its injected error had ended. It now counts a worker as affected while it
 has that cordon, which another checker allows only after an injected memory error.
+
+## The draws and the checkers in 0.5.0
+
+A third of the seeds have 2 or 3 sections, and each operator draws its own number of ranges.
+
+A deployment has 2 or 3 shards, 3 or 5 coordinators, a `copy_count` of 2 or 3, and up to 4 further workers in each operator. A few have
+32 or more workers, and so gateways. One in eight is in the differential-privacy mode. One in 14 has the ranking rule, and a phone that keeps refreshing from the index. Most have 3 to 7 phones, and some up to 79.
+
+Faults go on for 25 to 70 s. Three runs in ten have one fault that lasts all that time. The others use a random subset of the kinds, of which several can be active at once. Some wait for a
+trigger, such as a subtraction, a further pass or a request to co-sign, and then hit that node or its primary.
+
+| Group | Faults |
+|---|---|
+| Processes | A kill and slow kernels; a power loss, a pause and a process that rarely runs, on one machine or a whole operator |
+| Disks | A disk that hangs, is slow, returns errors or is full; a wipe, a restore of an old copy, and a flipped bit in one copy or all copies of a file |
+| Whole operators | A wipe of all workers, a restore of all coordinators, and the loss of all their disks with `duet recover`'s new group |
+| Network | One link, a partition, and the link between the operators, each in one or both directions; lost and delayed messages; one worker's card at 0.16 to 2 Mbit/s, and 1 to 16 Mbit/s between the operators |
+| Clocks | One clock in each operator that is wrong by up to a month; days that pass on all clocks, so that HPKE keys expire |
+| Memory | A single or a persistent error in a key, an accumulator, a partial sum, the noise, a shard or a serving table |
+| Administrators | A pause, a drain, a new sealing key, restores, parameter changes, growths of the catalog, additions and removals of tracks, and approvals that only one operator gives and then withdraws |
+| Phones | Duplicates, lost acks, late retries, and uploads that are truncated, wrongly signed, one-sided, not sparse, out of range, beyond their device's limit, or that share a valid upload's ID |
+| Values | Lanes at and one past the limit of each width, multiples of the moduli, 32-bit wraps, sudden hits, and false checksums |
+
+The draws stay within the limits of the promises. Workers lose fewer disks than both operators have copies, or disks of one operator
+only. A group loses one disk at a time, or all of them while the other operator has the ledger. Only one worker of each operator has memory errors, and both can have one at once.
+
+They compute the expected lists, models and files from the phones' plaintext. Any panic, and any exit of a node whose disk has not failed, also fails the seed.
+
+| File in `checkers/` | It fails unless |
+|---|---|
+| `chain.rs` | All coordinators have one chain of co-signed blocks. Only a change that the leader has not committed may be [lost with the helper's ledger](../docs/design/changes.md#limits). Lists hold only valid uploads, one for each device, and never change after a seal. |
+| `changes.rs` | A round with uploads is within the size limits in force. A change is agreed only after both approvals, and has a round of its own. Each reversal is in the round after its version. |
+| `models.rs` | Each version is its predecessor plus exactly its list, its operator updates and the noise. Every fetched row is that of one published version. |
+| `indexes.rs` | Each index is the one that its published version defines, and every fetched page is of the requested index. |
+| `answers.rs` | Every ack verifies, names the right round and rests on a fresh block. No upload is in two rounds, or is both rejected and in a round, or is in a round when all its attempts were refused. |
+| `storage.rs` | Both operators have synced `copy_count` copies of whatever they confirm, and no worker deletes a needed file unless its operator keeps `copy_count` others that are intact, or were so when that worker had them verified. |
+| `totals.rs` | An operator releases totals only of sealed rounds, and only one value for each unless it has a memory error. |
+| `cordons.rs` | A worker that is wrong in more than 5 rounds is cordoned. Only a worker with a memory error is cordoned for wrong results, and a run without faults cordons nobody. |
+| `progress.rs` | A sealed round is published within 10 s, and a phone's request is answered within 15 s. |
+
+A verification counts for one deletion by the worker that requested it, directly or through a proxy. That deletion must start within `attempt_timeout`, which is 15 s.
+
+The limits of the progress checker count from the last start or end of a fault. They apply while each operator has a quorum and `copy_count` workers that no
+fault affects, even if faults persist on the other nodes. One broken link and wrong clocks count as no fault. In the quarter of the runs whose passes
+take up to 3 s, the limits grow by the time of six passes.
+A worker that is cordoned for wrong results counts as affected for the rest of the run, because that cordon lasts an hour unless `copy_count` needs the worker.
+
+Within 90 s of the last fault the cluster must be idle. Every phone then has its outcome, every coordinator votes again, every worker is active at the latest version
+unless it is cordoned for wrong results, and the disks hold `copy_count` copies of each needed file and nothing else.
+Only a worker that is cordoned for wrong results may keep the `damaged-` marker of a corrupt copy of a needed file.
+
+A run of 400 seeds or more also fails if a rare state never occurred in it, such as a fault during a subtraction. `main.rs` lists these states, and the
+test prints the number of seeds that reached each.

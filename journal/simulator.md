@@ -181,3 +181,63 @@ figure depends on the machine.
 A cluster at 15 uploads a second used about one core in a development build. A profile showed 30%
 of all samples in the kernel clearing huge pages for the allocator, and no other large item. Without transparent huge
 pages the servers' time fell from 11.5 to 8.5 s, and the largest worker from 276 to 92 MiB.
+
+## Long runs of 0.2.2 and 0.3.0
+
+These come from release builds on a shared virtual machine with 32 AMD EPYC threads, beside other work. The first two are from version 0.2.2, and the others from 0.3.0.
+
+**Random faults.** `scenarios/long/random-faults.toml` ran for 3,621 s and passed every check: 324 faults, 795 rounds and
+238,500 updates. The slowest upload of each 5 minutes took 8 to 35 s, outages included. In the 10 minutes in which the
+machine's load average rose to over 600, it took 376 s.
+
+**Overload.** `scenarios/measure-overload target/release/duet 20-23` confines the servers to 4 CPUs, measures their peak
+at 200,000 rows, and then offers 5 times that rate from phones that give up after 3 s. It needs those CPUs to itself.
+
+| Run | Peak, updates/s | At 5 times the rate | Largest worker, MiB |
+|---|---|---|---|
+| 1 | 243 | 243 (100%) | 704, then 1,086 |
+| 2 | 209 | 189 (90%) | 777, then 1,108 |
+| 3 | 199 | 166 (83%) | 783, then 1,009 |
+
+**Disk faults and slow nodes.** `scenarios/long/random-partial-failures.toml` passed every check on a development build: 26 faults,
+11 of them power losses, and 4,440 updates in 124 s.
+
+**A large cluster.** `scenarios/long/hundred-workers.toml` passed every check in 36 s. The simulator held at most 462 file
+descriptors, and its largest child process 3,337.
+
+**The simulator's own cost.** With Gaussian updates at 200,000 rows, a session costs the simulator 3.9 ms of CPU on a fully loaded
+machine. Over 90% of that is the SDK, TLS and the kernel, which a real phone pays too.
+
+## Sessions and faults in 0.5.0
+
+Sessions keep starting until all these uploads are acked. No session starts while those in progress would complete the
+count, so no work is wasted, and a rejected upload is replaced. The run ends when both operators have published every
+acked round and every fault has run its duration.
+
+A phone returns once its last upload is published. Half of the sessions use a returning phone when there is one, and a
+tenth of a round is kept for them, so that phones return even in a run of two small rounds.
+
+Each session opens its own TLS connection, and uploads to the worker that it fetched from unless that fails. A session that
+waits to train, or for a seal, closes the connection and opens another. The phones of one process share service discovery
+and their knowledge of which workers have failed.
+
+None of them needs privileges.
+
+**Partitions, bandwidth limits and delays** use TCP proxies on loopback, which run only if the scenario needs them. A partition resets no
+connection: bytes wait in the proxy until it heals. Each group of 16 nodes has a proxy process of its own, and with a bandwidth limit all nodes share one. If a proxy runs out
+of file descriptors or ports, the run fails and names that limit. If the phones do, the simulator prints a warning with the limit,
+and they retry.
+
+**Disk faults** need Linux and a temporary directory that allows execution. The executable carries a small library, which it
+preloads into the nodes that such a fault may hit. The library asks the simulator before each write, truncation and sync that
+goes through libc. Reads, renames and deletions never block or fail. The library comes after any that `LD_PRELOAD` already
+names, so a sync that another library swallows counts as not made. A wrapper for `--node-program` must keep that variable.
+
+**A power loss** keeps only what POSIX promises. A file has the bytes and the length that it had at its last sync, and a directory
+has the entries that it had at its last sync. A new file thus vanishes unless its directory was synced, it is empty unless it was
+synced itself, and a deleted file comes back. All unsynced writes are dropped, never only some of them. The one exception is that opening a file
+with `O_TRUNC` destroys its bytes at once. `.ci/checks/missing-syncs` shows that `scenarios/power-loss.toml` fails without the workers' file syncs,
+without their directory syncs, and without the coordinators' file syncs.
+
+**Bit flips** are made by the worker itself, on an administrator's call. A worker answers that call only if it was started with
+`DUET_ALLOW_MEMORY_FAULTS=true`, which the simulator sets for the targeted workers.
