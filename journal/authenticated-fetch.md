@@ -116,3 +116,22 @@ missing record, so reads get `malformed`.
 
 Only a block can ack an upload of an unpublished round. A new kind of ledger entry for outcome queries would have changed the rules. The
 existing rules already ack a listed upload whose check fails, so a query is a receipt with unequal check shares, for a segment that never opens.
+
+## Tables and scans on a worker in 0.5.0
+
+A worker keeps the serving tables of up to two versions, in 117 bytes each for a row of its [range](../docs/design/architecture.md#ranges), and no exact rows. One that also evaluates uploads frees the
+older table 3 s after both operators serve the newer, and uses its memory for the next accumulator. A worker verifies each shard
+against the manifest, whichever worker it comes from, and moves its rows to their positions. It computes the hashes once it has all shards.
+
+A scan is linear, so an operator's answer is the XOR of one scan of each range. The worker that has the batch sends the opened keys and the pinned version to the least busy
+serving worker of each other range, and to another if that one fails or is late (`worker/fetch/scanner.rs`). The helper masks only the XOR. With several ranges a worker merges
+all keys that reach it within 400 ms, up to 128, into one scan.
+
+| Check | When | Finds |
+|---|---|---|
+| A checksum of each 1,024 rows with their hashes | In every scan, which then fails | A bit that flipped after the rows were hashed |
+| The shard's hash, and all Merkle hashes again | Continuously, over 20 s for each table of 2,000,000 rows, and at once after a failed scan | Also an error before or during the hashing |
+| A hash of the precomputed order of a scan | Once in each of those passes | A bit that flipped in it |
+
+The worker reads any damaged shard again and hashes the table again. It logs an error, counts the repair in `duet_damaged_serving_shards_total` and reports a wrong result.
+A second report within an hour [cordons](../docs/reference/operations.md#cordons) it. Phones retry meanwhile.

@@ -91,3 +91,13 @@ Keeping the decoded keys would save about two thirds of that, but takes 2 GB on 
 
 **The bound on a wrong row** failed whenever over 16,384 rows were far beyond 8 bits, of which a full round after an empty first one was only one case. Giving more rounds 16 bits would have fixed only that case.
 Repeating every passed row near its limit in any round with a further pass would add about 20,000 rows to a single hit's. So only a shard that has a row beyond correction repeats its own.
+
+## The division of a pass in 0.5.0
+
+The primary gathers the failed rows of all shards into one pass for each [range](../docs/design/architecture.md#ranges), which that range's workers evaluate.
+A range of fewer than three workers gets the votes of a replicated pass from other ranges.
+Each worker takes the uploads of its first pass, so that a difference between the two names a faulty worker. With [roles](../docs/design/architecture.md#roles),
+each serving worker takes half as many as an evaluating one, except for 128 versions after two passes have contradicted each other.
+A worker that has missed a lease in the last 15 s gets a part only if no other could decide it.
+If a worker has less [memory](../docs/reference/operations.md#memory-and-descriptors) than wide rows need, passes cover a sixteenth of each range at a time.
+The sums of the predicted and the widened pass start while the pass is still running, and wait only for the accumulators that they need.

@@ -54,3 +54,13 @@ whatever the epoch is: 5% of one core in each operator. The first build, of a ca
 
 The centroids are limited by the public part, so at 30,000,000 rows a cluster has 1,800 tracks and recall will fall. A pointer to its neighbors' pages in each track's row
 would remove that limit, at the cost of a neighbor graph. A track that is seeded without raters needs a prior before the pages can hold it.
+
+## An index's life on the workers in 0.5.0
+
+| Step | What happens |
+|---|---|
+| It is due | When there is none, after a [co-signed change](../docs/design/changes.md) or an addition or removal of tracks, and otherwise after `rounds_per_epoch` rounds, or a quarter of the last index's version if that is less. |
+| Build | The leader's serving worker with the lowest ID and one helper worker each gather the entries, from a copy of one serving table of each [range](../docs/design/architecture.md#ranges), and build at a niceness of 10. The leader's then pauses for about 20 times the CPU time of that, and at least 5 s, unless a change comes. |
+| Co-sign | The helper's worker signs the leader's record if it has built the same one. Both use their receipt keys. |
+| Copy | A worker holds its range's share of the 7 planes. The builder has one worker of each range copy them. Every serving worker asks up to three neighbors of its range for a newer index: twice a second while one is due, and otherwise every 10 s. It verifies each chunk against the record. |
+| Replace | The previous index stays for 90 s, or until the next build or copy. A refresh that outlasts it starts again. |

@@ -110,3 +110,27 @@ more memory than the machine had free. A checked run with 600 phones a round had
 In `noise-2m.toml`, sampling took 80 core-seconds of a profile, for 6 passes over all rows by both operators. That is 13 core-seconds for a
 round, and 27 for each of the first two, whose rows all go through a widened pass. The last round took 28.9 core-seconds with noise and 15.4 without, which agrees.
 Wide rows took the largest worker to 1,720 MiB.
+
+## The rules and the log in 0.5.0
+
+A publication runs while the next round takes uploads, on the same cores (`worker/compute/`).
+
+| The worker | Its share of a publication |
+|---|---|
+| Has gaps between its passes and scans | Starts each step in a gap. A running step can delay a request, and the publication takes longer. |
+| Is more than 95% busy with passes and scans | Goes ahead of them. Requests queue in any case, and two unpublished rounds would stop all uploads. |
+| Has a [role](../docs/design/architecture.md#roles) | Always goes ahead of them, because every sum waits for the slowest of many workers. |
+
+For each publication the primary logs `the phases of a publication`, with the start of each phase in milliseconds.
+
+| Phase | What the publication waits for |
+|---|---|
+| `Assignment` | A batch of uploads has no worker yet. |
+| `FirstPass` | A batch is not yet evaluated. |
+| `Sums` | The totals of the last pass are added up and exchanged, and the verified shards are built. |
+| `Requests` | Some shards need a further pass, and wait for the totals of the others. |
+| `WidenedPass`, `ReplicatedPass` | That pass is evaluated. |
+| `Attestation` | Every shard is built. The copies and the other operator remain. |
+
+Each worker logs `the steps of this worker's builds`, with the times at which the first and the last of its shards got their own total, the other operator's and their copies.
+It also logs the duration of each part of a further pass, and the kernel's share of it.

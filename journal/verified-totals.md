@@ -72,3 +72,14 @@ all. A part is now named by the multiset hash of its uploads, which is also comp
 | Enters another round | Subtracts it from one accumulator and adds it to the other. |
 | Fails a check, is a duplicate, or is in no block after 10 s | Subtracts it. |
 | Arrives while the open round is nearly full, or before the round's widths are known | Only checks it, and adds it once its round is known. |
+
+## Widths and the exchange in 0.5.0
+
+In a catalog of up to 262,144 rows, a whole shard gets at least 16 bits once an eighth of its rows have come near the limit of 8.
+At that size the wider rows cost less than the further pass that they save.
+
+A worker that only evaluates has no serving table, and reads the widths of its range from a worker that has one. The owner of each shard compares every
+accumulator's widths with the verified serving shard. If they differ, the whole shard goes through a further pass.
+
+An owner asks the other operator's owner for its total. It moves on to the next worker after 3 s of failures, and skips each
+worker to which [no route works](../docs/design/architecture.md#partial-failures).

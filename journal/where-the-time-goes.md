@@ -2,7 +2,7 @@
 
 ## The question
 
-The brief's round takes 36 s on 276 cores, and one machine cannot hold it. Which machines wait, for what, and who is last in each phase? Only the
+A round of 200,000 phones over 2,000,000 rows takes 36 s on 276 cores, and one machine cannot hold it. Which machines wait, for what, and who is last in each phase? Only the
 reference fleet has its sums over 33 workers and its network cost, so nothing smaller answers this.
 
 ## Method
