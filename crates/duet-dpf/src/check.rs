@@ -1,4 +1,5 @@
-//! The operators' side of the sparsity check, and their state in both checks. `docs/reference/keys.md` gives the argument.
+//! The operators' side of the sparsity check, and their state in both checks.
+//! `docs/design/key-security.md` gives the argument.
 
 use std::fmt;
 use std::ops::Range;

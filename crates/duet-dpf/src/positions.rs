@@ -2,8 +2,8 @@
 //!
 //! With independent slots, a few hundred nodes read all words of a level, which do not fit in the L1 cache. Here the
 //! nodes of a section follow a Z-order curve through the 4 tables, so that neighbors have nearby slots. A public
-//! permutation sends any rows to random leaves of their sections, so their slots are still uniform. `docs/reference/keys.md` derives the
-//! failure bound.
+//! permutation sends any rows to random leaves of their sections, so their slots are still uniform.
+//! `journal/key-construction.md` derives the failure bound.
 
 use crate::feistel::{Domain, apply_feistel_network};
 use crate::prg::{Block, Cipher, context};

@@ -1,4 +1,4 @@
-//! The phone's proof that an update key changes few rows. `docs/reference/keys.md` gives the argument.
+//! The phone's proof that an update key changes few rows. `docs/design/key-security.md` gives the argument.
 
 use std::collections::HashMap;
 

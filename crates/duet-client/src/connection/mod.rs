@@ -63,6 +63,7 @@ pub struct ConnectionOptions {
     pub max_worker_count: usize,
     /// A healthy worker stays in the sample for this long after service discovery last listed it. A process with many
     /// phones then keeps its connections in a large cluster, but also uses a drained worker for that much longer.
+    /// It is therefore 0 by default. Set a minute for a cluster of over 32 workers; see `journal/simulator.md`.
     pub worker_retention: Duration,
     /// The most bytes that one write passes to the kernel. A larger value needs fewer packets on a fast link.
     pub send_buffer_bytes: usize,

@@ -2,7 +2,7 @@
 //!
 //! Like the slots of the tree, these follow a Z-order curve, so that neighboring leaves read the same few payloads. Unlike
 //! those, they are never all equal for two leaves, which the failure bound of the [forests](super::forests) needs.
-//! `docs/reference/keys.md` derives it.
+//! `journal/key-construction.md` derives it.
 
 use crate::feistel::{Domain, apply_feistel_network};
 use crate::positions::LeafOrder;

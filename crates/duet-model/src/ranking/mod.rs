@@ -1,7 +1,7 @@
 //! The ranking rule: each track's embedding moves toward the other tracks of the listeners who chose it.
 //!
 //! A contribution is one noisy bit for each component, and a phone contributes to a row once in its life.
-//! `docs/reference/learning.md` has the formulas. Every operation is exactly defined, so all platforms compute the same update.
+//! `docs/reference/ranking.md` has the formulas. Every operation is exactly defined, so all platforms compute the same update.
 
 mod contribution;
 mod density;
