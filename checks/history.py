@@ -97,6 +97,8 @@ class Update:
     is_restore: bool = False
     # The upload has impossible values in a few rows, which the range check may miss.
     is_forged: bool = False
+    # The restore keeps the counts of its rows.
+    is_rescaled: bool = False
 
 
 @dataclass
@@ -129,7 +131,7 @@ class History:
                 raise ValueError(f"updates.bin ends within the rows at offset={event['offset']}")
             flags = (
                 event["malformed"],
-                *(event.get(key, False) for key in ("incomplete", "hostile", "restore", "forged")),
+                *(event.get(key, False) for key in ("incomplete", "hostile", "restore", "forged", "rescaled")),
             )
             self.updates.append(Update(event["upload_id"], event["phone"], row_indices, rows, *flags))
             return

@@ -40,18 +40,19 @@ def check_forged_values_are_reversed(record: Record) -> Iterator[str]:
 
 
 def check_restores_are_exact(record: Record) -> Iterator[str]:
-    """After a restore, all its rows are those of one earlier version, or all are rescaled from those."""
+    """After a restore, all its rows are those of one earlier version, rescaled exactly if the restore specifies that."""
     models = record.leader.models
     for round_index, updates in record.listed_updates.items():
-        for rows in (update.row_indices for update in updates if update.is_restore):
+        for update in (update for update in updates if update.is_restore):
+            rows = update.row_indices
             candidates = [
                 models[version][rows]
                 for version in models
                 if version <= round_index and rows.max() < len(models[version])
             ]
-            if record.report["update_source"] == "rule":
+            if update.is_rescaled:
                 current = compute_base_rows(record, round_index, rows)
-                candidates += [rescale_rows(source, current) for source in candidates]
+                candidates = [rescale_rows(source, current) for source in candidates]
             if not any(np.array_equal(candidate, models[round_index + 1][rows]) for candidate in candidates):
                 yield f"the rows that round {round_index} restored are those of no earlier version"
 

@@ -9,6 +9,7 @@ import pytest
 
 from history import LANE_COUNT, Attempt, Fault, Head, Rows, Update
 from promises import CHECKS, find_violations
+from promises.operator_updates import COUNT_LANE
 from record import Record, load_record
 
 Mutation = Callable[[Record], None]
@@ -333,6 +334,16 @@ def list_hostile_upload(record: Record) -> None:
 def restore_wrong_lane(record: Record) -> None:
     add_reversal(record)[1].is_restore = True
     add_to_last_version(record.leader.models, 5, 2**20)
+
+
+@detected_by("check_restores_are_exact")
+def lower_count_in_rescaled_restore(record: Record) -> None:
+    _, restore = add_reversal(record)
+    restore.is_restore = restore.is_rescaled = True
+    models = record.leader.models
+    models[3] = models[3].copy()
+    models[3][ROW_INDEX, COUNT_LANE] = models[2][ROW_INDEX, COUNT_LANE] + 1
+    models[4] = models[2]
 
 
 @pytest.fixture

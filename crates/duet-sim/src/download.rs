@@ -234,7 +234,7 @@ impl Downloader<'_> {
         let mut writer = self.record_directory.map(HistoryWriter::reopen).transpose()?;
         let (mut updated_rows, mut fingerprints) = (BTreeMap::<u32, Row>::new(), Vec::new());
         for (update, parts) in updates {
-            let mut changes = Vec::new();
+            let (mut changes, is_rescaled) = (Vec::new(), parts.iter().any(|part| part.rescaling.is_some()));
             for part in parts {
                 let Some((first, last)) = part.rows.iter().map(|(index, _)| *index).minmax().into_option() else {
                     continue;
@@ -246,7 +246,9 @@ impl Downloader<'_> {
                 changes.extend(part_changes);
             }
             let (id, is_restore) = (update.compute_id(), matches!(update.origin, UpdateOrigin::Restore(_)));
-            writer.iter_mut().try_for_each(|writer| writer.write_operator_update(id, is_restore, &changes))?;
+            writer
+                .iter_mut()
+                .try_for_each(|writer| writer.write_operator_update(id, is_restore, is_rescaled, &changes))?;
             fingerprints.push((id, block_in_place(|| self.key.hash_update(&changes))));
         }
         Ok(fingerprints)

@@ -57,6 +57,8 @@ enum Line<'a> {
         hostile: bool,
         forged: bool,
         restore: bool,
+        /// The restore keeps the counts of its rows.
+        rescaled: bool,
     },
     Attempt {
         upload_id: UploadId,
@@ -122,7 +124,13 @@ impl HistoryWriter {
         Ok((offset, rows.iter().map(|(row, _)| *row).collect()))
     }
 
-    pub fn write_operator_update(&mut self, upload_id: UploadId, restore: bool, rows: &[(u32, Row)]) -> Result<()> {
+    pub fn write_operator_update(
+        &mut self,
+        upload_id: UploadId,
+        restore: bool,
+        rescaled: bool,
+        rows: &[(u32, Row)],
+    ) -> Result<()> {
         let (offset, rows) = self.write_rows(rows)?;
         let (malformed, incomplete, hostile) = (false, false, false);
         self.write_line(Line::Update {
@@ -135,6 +143,7 @@ impl HistoryWriter {
             hostile,
             forged: false,
             restore,
+            rescaled,
         })?;
         self.flush()
     }
@@ -152,6 +161,7 @@ impl HistoryWriter {
             hostile,
             forged: upload.kind == UploadKind::Forged,
             restore: false,
+            rescaled: false,
         })
     }
 

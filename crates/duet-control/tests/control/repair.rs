@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use duet_control::{Event, Registration, Release, Task, WorkerCommand, WorkerShortage};
-use duet_ledger::{BlobId, BlockBody, Command, Manifest, Policy, SegmentId};
-use duet_protocol::{Parameters, Party, Round, Version};
+use duet_ledger::{BlobId, BlockBody, Command, EPOCHS_PER_HOUR, Manifest, Policy, SegmentId};
+use duet_protocol::{Parameters, Party, Round, UpdateOrigin, Version};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_builds, list_restores};
@@ -265,6 +265,18 @@ fn workers_without_any_release_record_get_that_of_the_latest_version() {
     assert!(
         commands.iter().any(|(_, command)| matches!(command, WorkerCommand::RecordRelease(sent) if *sent == expected))
     );
+}
+
+#[test]
+fn a_part_of_a_catalog_update_that_is_not_agreed_is_deleted_after_an_hour() {
+    let (mut harness, _) = create_history(1);
+    let part = BlobId::UpdatePart { origin: UpdateOrigin::Catalog(0), index: 0, hash: create_digest(1) };
+    add_worker(&mut harness, 0, "", &[part]);
+    for (epoch_count, is_deleted) in [(0, false), (EPOCHS_PER_HOUR - 1, false), (1, true)] {
+        (0..epoch_count).for_each(|_| harness.pair.advance_epoch());
+        let is_deletion = |(_, command): &(u64, _)| matches!(command, WorkerCommand::Delete(blob) if *blob == part);
+        assert_eq!(harness.run_for(SETTLING_MS).iter().any(is_deletion), is_deleted, "epoch_count={epoch_count}");
+    }
 }
 
 #[test]

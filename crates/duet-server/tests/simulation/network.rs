@@ -241,6 +241,7 @@ impl Network {
             Stage::Requesting if now >= call.arrival_time => {
                 self.record_message(call, "arrives", Ok(0));
                 self.checkers.lock().storage.observe_request(source, destination, &call.message, now);
+                self.checkers.lock().models.catalog.observe_request(destination.get_party(), &call.message);
                 call.stage = Stage::Handling(start_handler(node, source, call.message.clone()));
                 deliveries.push((destination, get_name(&call.message).to_owned()));
             }

@@ -10,7 +10,7 @@ use duet_control::aggregation::PassKind;
 use duet_protocol::http::{ErrorCode, FETCH_PATH, Problem, SERVICE_PATH, ServiceInfo, UPLOAD_PATH};
 use duet_protocol::token::issue_token;
 use duet_protocol::{
-    DeviceId, Domain, Party, Request, Secret, SigningKey, Version, hash_bytes, hash_value, join_tokens,
+    Ack, DeviceId, Domain, Party, Request, Secret, SigningKey, Version, hash_bytes, hash_value, join_tokens,
 };
 use duet_server::api::{GetTotal, RelaySegment};
 use duet_transport::{Method, Role, RpcError, Side};
@@ -18,7 +18,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::checkers::{SharedCheckers, Upload};
+use crate::checkers::{Answer, SharedCheckers, Upload};
 use crate::disk::DiskMode;
 use crate::endpoint::{Endpoint, Message, Response};
 use crate::scenario::{CappedLink, Options, Scenario, assert_within_limit};
@@ -141,14 +141,27 @@ impl DeviceClient {
         upload.unwrap().as_bytes().clone()
     }
 
-    /// Lets the checkers verify a round that `upload` enters.
-    fn register_upload(&self, device_index: usize, upload: &Bytes) {
+    /// Sends `upload` to worker 0 from each device. The checkers verify every answer, and a round that it enters.
+    fn start_checked_uploads(&self, device_indexes: [usize; 4], upload: &Bytes) {
         let id = Request::decode_own_upload(&self.topology.deployment, upload.clone()).unwrap().get_upload_id();
-        let device = DeviceId(hash_value(Domain::Device, &device_index.to_string()).truncate());
-        let upload = Upload { device, base_version: Version(0), rows: Vec::new(), is_valid: true, is_in_range: true };
-        let mut checkers = self.checkers.lock();
-        checkers.uploads.insert(id, upload);
-        checkers.answers.start_attempt(id);
+        let device = DeviceId(hash_value(Domain::Device, &device_indexes[0].to_string()).truncate());
+        let plaintext =
+            Upload { device, base_version: Version(0), rows: Vec::new(), is_valid: true, is_in_range: true };
+        self.checkers.lock().uploads.insert(id, plaintext);
+        for device_index in device_indexes {
+            let (checkers, attempt) = (self.checkers.clone(), self.checkers.lock().answers.start_attempt(id));
+            let response = self.send_request(0, device_index, UPLOAD_PATH, Some(upload.clone()), None);
+            tokio::spawn(async move {
+                let answer = match response.await {
+                    Ok(body) => Answer::Acked(Box::new(Ack::decode(&body).unwrap())),
+                    Err(RpcError::Failed(problem)) => {
+                        Answer::Failed(serde_json::from_str::<Problem>(&problem).unwrap().code)
+                    }
+                    Err(error) => panic!("the upload of device_index={device_index} got no answer: {error}"),
+                };
+                checkers.lock().observe_answer(attempt, &answer);
+            });
+        }
     }
 
     fn start_uploads(&self, worker_index: usize, device_indexes: impl IntoIterator<Item = usize>, upload: &Bytes) {
@@ -180,9 +193,9 @@ impl DeviceClient {
         sleep(Duration::from_secs(1)).await;
         let ticket = self.send_fetch(0, 0, None).await;
         assert_eq!(ticket.is_some(), is_overloaded);
-        sleep(Duration::from_millis(36_400)).await;
+        sleep(Duration::from_secs(36)).await;
         self.start_uploads(1, list_devices(8), &upload);
-        sleep(Duration::from_millis(3600)).await;
+        sleep(Duration::from_secs(4)).await;
         ticket
     }
 
@@ -190,9 +203,7 @@ impl DeviceClient {
     async fn count_fifth_request_tickets(self, is_same_device: bool) -> u64 {
         let device_index = 1000;
         let device_indexes = if is_same_device { [device_index; 4] } else { [1001, 1002, 1003, 1004] };
-        let upload = self.seal_upload().await;
-        self.register_upload(device_indexes[0], &upload);
-        self.start_uploads(0, device_indexes, &upload);
+        self.start_checked_uploads(device_indexes, &self.seal_upload().await);
         sleep(Duration::from_millis(500)).await;
         let problem = self.send_empty_fetch(0, device_index, None).await;
         assert_eq!(problem.detail.contains("already has 4 requests in progress"), is_same_device, "{problem:?}");

@@ -55,7 +55,7 @@ impl World {
         disks.iter().find_map(|(id, files)| {
             let is_cordoned = checkers.cordons.wrong_result_cordons.contains(id);
             let is_needed =
-                |name: &str| checkers.storage.is_needed(name) || checkers.models.catalog.is_proposed_part(name);
+                |name: &str| checkers.storage.is_needed(name) || checkers.models.catalog.is_proposed_part(party, name);
             let name = find_garbage_file(files, is_cordoned, is_needed)?;
             Some(format!("{id:?} has not deleted {name}"))
         })

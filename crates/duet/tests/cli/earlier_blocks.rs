@@ -41,7 +41,8 @@ async fn a_block_of_0_3_0_with_a_change_waits_for_each_operators_decision() {
             options.iter().zip(PARTIES.into_iter().zip([Party::Helper, Party::Leader]))
         {
             let (directory, command) = (upgrade.directory.path(), upgrade.wait_for_resolve_command(party).await);
-            if party == Party::Leader {
+            // The leader may repeat its own approval.
+            if (party, *option) != (Party::Helper, "--approve") {
                 let other_command = command.replace(&upgrade.get_config(party), &upgrade.get_config(other_party));
                 assert_failure(directory, &format!("{other_command} {option}"), "no unresolved block").await;
             }

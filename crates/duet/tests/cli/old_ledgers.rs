@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -18,7 +18,8 @@ use tempfile::TempDir;
 
 use crate::maintenance::assert_applied_once;
 use crate::support::phones::Phones;
-use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster_with, wait_until};
+use crate::support::{PROGRAM, TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster_with, wait_until};
+use crate::worker_faults::format_worker_arguments;
 
 const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 const OUT_OF_DATE: &str = "the ledger may be out of date";
@@ -478,6 +479,52 @@ async fn draining_workers_do_not_count_as_copies_of_a_setting() {
     }
     kill_nodes(&cluster, active_workers);
     assert_failure(directory.path(), "pause --config leader/duet.toml", "only 0 of copy_count=2 workers").await;
+}
+
+#[tokio::test]
+async fn workers_that_cannot_write_do_not_count_as_copies_of_a_setting() {
+    let (directory, cluster) = start_cluster_with_four_workers().await;
+    let (directory, workers) = (directory.path(), &list_nodes(&cluster, &[Party::Leader], NodeRole::Worker)[..3]);
+    let wait_for_workers = async |worker_count| {
+        let has_workers = |status: &LedgerStatus| status.workers.len() == worker_count;
+        wait_for_status(&cluster, Party::Leader, "the leader has its workers", has_workers).await;
+    };
+    kill_nodes(&cluster, workers);
+    wait_for_workers(1).await;
+    let children = Vec::from_iter(workers.iter().map(|worker| {
+        // Every write to a file fails with EFBIG.
+        tokio::process::Command::new("sh")
+            .args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#, PROGRAM])
+            .args(format_worker_arguments(worker, &worker.rpc.advertised.to_string()).split_whitespace())
+            .current_dir(directory)
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    }));
+    wait_for_workers(4).await;
+    assert_failure(directory, "pause --config leader/duet.toml", "only 1 of copy_count=2").await;
+    for mut child in children {
+        child.kill().await.unwrap();
+    }
+    wait_for_workers(1).await;
+    start_nodes(&cluster, workers);
+    wait_for_workers(4).await;
+    run_duet(directory, "pause --config leader/duet.toml").await;
+}
+
+#[tokio::test]
+async fn a_drain_that_only_stopped_workers_store_cannot_be_cancelled_after_a_restore() {
+    let (directory, cluster) = start_cluster(1, 2).await;
+    let (directory, [coordinators, workers]) = (directory.path(), list_helper_nodes(&cluster));
+    back_up_running_node(&cluster, coordinators[0]);
+    let drain = format!("drain {} --config helper/duet.toml", workers[0].rpc.advertised);
+    run_duet(directory, &drain).await;
+    kill_nodes(&cluster, &[&coordinators[..], &workers].concat());
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    wait_for_helper_workers(&cluster, 0).await;
+    assert_failure(directory, &format!("{drain} --cancel"), OUT_OF_DATE).await;
 }
 
 #[tokio::test]

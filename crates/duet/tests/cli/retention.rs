@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use duet_config::{PARTIES, get_party_name};
@@ -216,14 +217,22 @@ async fn wait_for_models(cluster: &LocalCluster, expected: &[u64]) {
     }
 }
 
+/// Checks that the leader does not list the model `version` 20 s after a download has failed.
+async fn assert_model_is_unlisted(cluster: &LocalCluster, version: u64) {
+    for party in PARTIES {
+        assert!(cluster.get_admin(party).unwrap().download_model(Version(version)).await.is_err());
+    }
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    let models = list_exportable_models(cluster, Party::Leader).await.unwrap();
+    assert!(!models.contains(&version), "version {version} cannot be exported, and is listed in {models:?}");
+}
+
 #[tokio::test]
 async fn a_served_model_is_not_listed_if_both_operators_lack_the_same_shard() {
     let (_directory, cluster) = publish_versions(100).await;
     let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
     workers.for_each(|worker| remove_files(worker, &["shard-5-0-"]));
-    for party in PARTIES {
-        assert!(cluster.get_admin(party).unwrap().download_model(Version(5)).await.is_err());
-    }
+    assert_model_is_unlisted(&cluster, 5).await;
     wait_for_models(&cluster, &[0, 1, 2, 3, 4, 6]).await;
 }
 
@@ -261,22 +270,33 @@ async fn a_model_is_not_listed_if_every_copy_of_a_shard_is_damaged() {
     let (_directory, cluster) = publish_versions(100).await;
     let workers = PARTIES.into_iter().flat_map(|party| list_workers(&cluster, party));
     workers.flat_map(|worker| list_files(worker, &["shard-1-0-"])).for_each(|path| fs::write(path, "x").unwrap());
-    for party in PARTIES {
-        assert!(cluster.get_admin(party).unwrap().download_model(Version(1)).await.is_err());
-    }
+    assert_model_is_unlisted(&cluster, 1).await;
     wait_for_models(&cluster, &[0, 2, 3, 4, 5, 6]).await;
 }
 
 #[tokio::test]
 async fn a_raised_retention_never_lists_a_deleted_model_even_after_a_recovery() {
     let (directory, cluster) = publish_versions(3).await;
+    let assert_first_listing = async |party| {
+        let mut models = None;
+        wait_until("the operator lists its models", async || {
+            models = list_models(&cluster, party).await;
+            models.is_some()
+        })
+        .await;
+        assert!(models.as_ref().unwrap().starts_with(&[4, 5, 6]), "the {party:?} lists {models:?}");
+    };
     change_retention(directory.path(), 100).await;
+    for party in PARTIES {
+        assert_first_listing(party).await;
+    }
     wait_until_healthy(directory.path(), &cluster, &[4, 5, 6, 7]).await;
     for party in [Party::Helper, Party::Leader] {
         recover_ledger(&directory, &cluster, party).await;
         cluster.start(NodeId { party, role: NodeRole::Coordinator, index: 0 }).unwrap();
         let admin = cluster.get_admin(party).unwrap();
         wait_until("the ledger is adopted", async || admin.get_head().await.is_ok_and(|head| head.is_some())).await;
+        assert_first_listing(party).await;
     }
     wait_until_healthy(directory.path(), &cluster, &[4, 5, 6, 7]).await;
 }
@@ -289,9 +309,12 @@ async fn files_that_neither_operator_stores_are_unavailable_until_their_retentio
     for party in PARTIES {
         list_workers(&cluster, party).for_each(|worker| remove_files(worker, &["shard-1-0-", "list-0-"]));
     }
-    // The leader copies these back from the helper.
-    list_workers(&cluster, Party::Leader).for_each(|worker| remove_files(worker, &["shard-2-", "list-2-"]));
+    let copied_prefixes = ["shard-2-", "list-2-"];
+    let expected_count = count_files(&cluster, Party::Leader, &copied_prefixes);
+    list_workers(&cluster, Party::Leader).for_each(|worker| remove_files(worker, &copied_prefixes));
     cluster.start_all().unwrap();
+    let are_copied = async || count_files(&cluster, Party::Leader, &copied_prefixes) == expected_count;
+    wait_until("the leader has copied the files that the helper stores", are_copied).await;
     wait_for_models(&cluster, &[0, 2, 3, 4, 5, 6]).await;
     for party in PARTIES {
         let admin = cluster.get_admin(party).unwrap();
@@ -303,6 +326,7 @@ async fn files_that_neither_operator_stores_are_unavailable_until_their_retentio
     let output = run_duet(directory, "status --config leader/duet.toml").await;
     assert!(output.contains("2 of those files are on no running worker"), "{output}");
     assert_failure(directory, "audit deployment.json", "list of round 0").await;
+    run_duet(directory, "model export model.npy --model-version 2 --config leader/duet.toml").await;
 
     change_retention(directory, 5).await;
     wait_until_healthy(directory, &cluster, &[3, 4, 5, 6, 7]).await;

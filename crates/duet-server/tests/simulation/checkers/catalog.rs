@@ -1,14 +1,18 @@
 //! Each addition is applied once, in the next unassigned rows, and each version has the statuses that follow from its updates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use duet_dpf::Row;
-use duet_ledger::{BlobId, Chain};
+use duet_ledger::{BlobId, CatalogUpdate, Chain};
 use duet_model::{ACTIVITY_LANE, TrackStatus};
-use duet_protocol::{CatalogChange, Round, VersionRecord};
+use duet_protocol::{CatalogChange, Party, Round, VersionRecord};
 use duet_server::CatalogRequest;
+use duet_server::api::{EndorseCatalogUpdate, ProposeCatalogUpdate};
+use duet_server::embedded::format_blob_name;
+use duet_transport::Method;
 
+use crate::endpoint::Message;
 use crate::topology::Topology;
 use crate::trace::count_occurrence;
 
@@ -17,22 +21,44 @@ pub struct CatalogChecker {
     /// The index of the planned update in each round that has one, and the first row that was unassigned before it.
     rounds: BTreeMap<Round, (usize, u32)>,
     assigned_row_count: u32,
+    /// For each operator, the sequence number and the file name of each part in a proposal that it has received.
+    proposed_parts: [BTreeSet<(u64, String)>; 2],
 }
 
 impl CatalogChecker {
     pub fn new(topology: Arc<Topology>) -> Self {
         let parameters = topology.deployment.get_parameters();
         let assigned_row_count = parameters.options.assigned_rows.unwrap_or(parameters.catalog_rows);
-        Self { topology, rounds: BTreeMap::new(), assigned_row_count }
+        Self { topology, rounds: BTreeMap::new(), assigned_row_count, proposed_parts: Default::default() }
     }
 
     pub fn is_plan_complete(&self) -> bool {
         self.rounds.len() == self.topology.catalog_updates.len()
     }
 
-    /// Returns whether the file `name` is a part of the update that the administrator's command still waits to have agreed.
-    pub fn is_proposed_part(&self, name: &str) -> bool {
-        !self.is_plan_complete() && name.starts_with(&format!("catalog-{}-", self.rounds.len()))
+    /// Call this when `request` arrives at a node of `party`.
+    pub fn observe_request(&mut self, party: Party, request: &Message) {
+        let Message::Rpc(call) = request else { return };
+        let update = match (party, call.method_name.as_str()) {
+            (Party::Leader, ProposeCatalogUpdate::NAME) => {
+                borsh::from_slice::<ProposeCatalogUpdate>(&call.request).unwrap().update
+            }
+            (Party::Helper, EndorseCatalogUpdate::NAME) => {
+                borsh::from_slice::<EndorseCatalogUpdate>(&call.request).unwrap().update
+            }
+            _ => return,
+        };
+        self.record_proposal(party, &update);
+    }
+
+    fn record_proposal(&mut self, party: Party, update: &CatalogUpdate) {
+        let parts = update.list_blobs().into_iter().map(|blob| (update.sequence_number, format_blob_name(blob)));
+        self.proposed_parts[party as usize].extend(parts);
+    }
+
+    /// Returns whether the file `name` is a part of an update that was proposed to `party` and is not yet agreed.
+    pub fn is_proposed_part(&self, party: Party, name: &str) -> bool {
+        self.proposed_parts[party as usize].contains(&(self.rounds.len() as u64, name.to_owned()))
     }
 
     pub fn has_update(&self, round: Round) -> bool {
@@ -89,4 +115,21 @@ impl CatalogChecker {
         }
         count_occurrence(if record.list.upload_count > 0 { "catalog update with uploads" } else { "catalog update" });
     }
+}
+
+#[test]
+fn only_the_operator_that_received_a_proposal_may_keep_exactly_its_parts() {
+    let create_update = |sequence_number, content: &[u8]| CatalogUpdate {
+        sequence_number,
+        change_count: 0,
+        input_hash: Default::default(),
+        change: CatalogChange::Remove { row_count: 1 },
+        parts: [(0, duet_protocol::hash_bytes(content))].into(),
+    };
+    let updates = [create_update(0, b"proposed"), create_update(1, b"proposed"), create_update(0, b"not proposed")];
+    let mut checker = CatalogChecker::new(Arc::new(Topology::draw()));
+    updates[..2].iter().for_each(|update| checker.record_proposal(Party::Leader, update));
+    let names = updates.map(|update| format_blob_name(update.list_blobs()[0]));
+    assert_eq!(names.each_ref().map(|name| checker.is_proposed_part(Party::Leader, name)), [true, false, false]);
+    assert!(!checker.is_proposed_part(Party::Helper, &names[0]));
 }
