@@ -122,6 +122,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The load machines](load-machines.md)
 - [Fault tests had been weakened after they failed](weakened-fault-tests.md)
 - [Tests of the commands and the promises had been weakened](weakened-command-tests.md)
+- [The fault tests since 0.4.0](fault-tests-since-0-4-0.md)
 
 ## Measurements
 

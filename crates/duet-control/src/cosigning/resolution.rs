@@ -82,6 +82,10 @@ impl Cosigner {
         if !may_be_acked(chain, body) || self.get_resolution(body) == Some(Resolution::Void) {
             return Decision::Refuse(objection);
         }
+        // The caller found this objection before the resolution, and its next attempt will not find it.
+        if objection == Objection::Unapproved && self.is_block_approved(body) {
+            return Decision::Wait;
+        }
         let agreement = body.agreement.as_ref().filter(|_| objection == Objection::Unapproved);
         self.resolution.unresolved_block = Some(UnresolvedBlock {
             id: compute_block_id(body),

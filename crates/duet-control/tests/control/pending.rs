@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_control::{Cosigner, Decision, Event, Objection, WithdrawalError, check_pause};
+use duet_control::{Cosigner, Decision, Event, Objection, Resolution, WithdrawalError, check_pause};
 use duet_ledger::{
     Agreement, Approval, BlobId, BlockBody, Change, Command, CosignedChange, EPOCH_DURATION, Endorsement, Ledger,
     LedgerError, LogEntry, Policy, Rules,
@@ -221,6 +221,23 @@ fn a_lost_approval_voids_no_block_that_an_earlier_release_may_have_acked() {
         let body = BlockBody { submissions: Vec::new(), ..body };
         assert_eq!(helper.review_objection(backup.get_chain(), &body, objection), refusal, "{rules:?}");
     }
+}
+
+/// The leader calls the helper between finding its objection and reviewing it, so a resolution can come between them.
+#[test]
+fn an_objection_from_before_the_approval_of_a_block_leaves_it_resolved() {
+    let (pair, body) = create_upload_block(Rules::V2);
+    let body = BlockBody { agreement: create_agreement_body(&pair).agreement, ..body };
+    let (mut leader, chain) = (Cosigner::new(Party::Leader, &pair.policy), pair.leader.get_chain());
+    let objection = leader.check_agreement(chain, &body).unwrap_err();
+    assert_eq!(leader.review_objection(chain, &body, objection), Decision::Wait);
+    let scheduler = Harness::new(0).scheduler;
+    let get_unresolved_id = |leader: &Cosigner| {
+        leader.get_change_status(Duration::ZERO, &pair.leader, &scheduler).unresolved_block.map(|block| block.id)
+    };
+    leader.resolve_block(get_unresolved_id(&leader).unwrap(), Resolution::Approve).unwrap();
+    assert_eq!(leader.review_objection(chain, &body, objection), Decision::Wait);
+    assert_eq!((get_unresolved_id(&leader), leader.check_agreement(chain, &body)), (None, Ok(())));
 }
 
 /// The helper of an earlier release had approved another change than the one that `duet resolve --approve` applies.
