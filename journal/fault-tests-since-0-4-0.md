@@ -1,6 +1,6 @@
 # The fault tests since 0.4.0
 
-**Problem.** Between 0.4.0 (acd8056) and f4923f23, 91 files of tests, checkers and CI scripts changed. [Earlier reviews](weakened-fault-tests.md) had found that tests lose
+**Problem.** Between 0.4.0 (acd8056) and f4923f23, 95 files of tests, checkers and CI scripts changed. [Earlier reviews](weakened-fault-tests.md) had found that tests lose
 requirements when the product changes around them. A reviewer that is a language model, and wrote none of the changes, read every removed or changed line.
 
 **Weaker, and restored.**
