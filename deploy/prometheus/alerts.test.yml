@@ -22,6 +22,7 @@ tests:
       - {series: 'duet_undeleted_key_age_seconds{job="duet"}', values: 1209600x30}
       - {series: 'duet_rounds_per_epoch{job="duet"}', values: 200x30}
       - {series: 'duet_observed_rounds_per_epoch{job="duet"}', values: 0x30}
+      - {series: 'duet_hit_rate_drop{job="duet"}', values: 0.02x20 0.1x9}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="8"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="+Inf"}', values: 0+60x30}
@@ -55,6 +56,7 @@ tests:
       - {series: 'duet_undeleted_key_age_seconds{job="duet"}', values: 1296000x30}
       - {series: 'duet_rounds_per_epoch{job="duet"}', values: 200x30}
       - {series: 'duet_observed_rounds_per_epoch{job="duet"}', values: 401x30}
+      - {series: 'duet_hit_rate_drop{job="duet"}', values: 0x10 0.04x19}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="1"}', values: 0+30x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="8"}', values: 0+60x30}
       - {series: 'duet_request_duration_seconds_bucket{job="duet", le="+Inf"}', values: 0+60x30}
@@ -81,6 +83,7 @@ tests:
           - {labels: '{alertname="DuetSlowRequests"}', value: 1}
           - {labels: '{alertname="DuetCredentialExpiring"}', value: 1}
           - {labels: '{alertname="DuetRoundsPerEpochWrong"}', value: 1}
+          - {labels: '{alertname="DuetHitRateDropped"}', value: 1}
           - {labels: '{alertname="DuetExpiredKeysNotDeleted"}', value: 1}
   - name: an epoch is shorter than half of its parameter at one of two operators
     interval: 1m

@@ -112,6 +112,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The observed rounds per epoch are {{ $value | printf `%.1f` }} times rounds_per_epoch."}
+      - alert: DuetHitRateDropped
+        expr: max by (job) (duet_hit_rate_drop) > 0.03
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The hit rate is at least {{ $value | printf `%.2f` }} below its best recent value."}
       - alert: DuetExpiredKeysNotDeleted
         expr: duet_undeleted_key_age_seconds > 14 * 24 * 3600
         for: 5m

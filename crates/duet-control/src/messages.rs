@@ -281,8 +281,8 @@ pub struct BaseShard {
     pub update: Option<(UpdateOrigin, Digest)>,
     /// The sequence number and the hash of the part whose rows replace those of `hash`, which are abandoned.
     pub replacement: Option<(u64, Digest)>,
-    /// The rows from this index on are unassigned in the next version.
-    pub assigned_row_count: u32,
+    /// Which rows have no track in the next version.
+    pub assignment: duet_model::RowAssignment,
 }
 
 /// The inputs of a shard that a growth adds, or whose bounds it changes. The `hash` of its [`BaseShard`] is theirs.
@@ -307,6 +307,8 @@ pub struct ShardBuild {
     pub blobs: Vec<BlobId>,
     /// Under the ranking rule, the serving shard's part of the version's Gram matrix.
     pub gram_sums: Option<Arc<duet_model::GramSums>>,
+    /// The round's reports, if the shard has the quality row.
+    pub quality: Option<duet_model::QualityCounts>,
 }
 
 /// Work that changes the blobs on the worker's disk.

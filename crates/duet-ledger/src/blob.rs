@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::Gram;
+use duet_model::{Gram, QualityCounts};
 use duet_protocol::{Digest, OperatorUpdate, Round, UpdateOrigin, Version, VersionRecord};
 
 /// Names a segment: uploads that were checked and stored together, with the same bytes on both operators.
@@ -37,8 +37,10 @@ pub enum BlobId {
 /// In an encoded [`Manifest`], this bit of the number of shards says that a Gram matrix follows the other fields. A manifest
 /// without one thus has the encoding of every release.
 const GRAM_FLAG: u32 = 1 << 31;
+/// The same for the quality counts.
+const QUALITY_FLAG: u32 = 1 << 30;
 
-/// The hashes of the blobs of one version, and its Gram matrix.
+/// The hashes of the blobs of one version, and the sums that their builders have reported.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Manifest {
     /// The hash of each [`BlobId::Shard`].
@@ -49,6 +51,8 @@ pub struct Manifest {
     pub reversal_parts: BTreeMap<u32, Digest>,
     /// The Gram matrix of the serving rows, if the version was built under the ranking rule.
     pub gram: Option<Arc<Gram>>,
+    /// The version's [`VersionRecord::quality`].
+    pub quality: Option<QualityCounts>,
 }
 
 impl BlobId {
@@ -127,27 +131,32 @@ impl Manifest {
     /// Returns whether `record` commits to exactly this manifest.
     pub fn matches(&self, record: &VersionRecord) -> bool {
         (self.compute_model_hash(), self.compute_serving_hash()) == (record.model_hash, record.serving_hash)
-            && self.compute_gram_hash() == record.gram_hash
+            && (self.compute_gram_hash(), self.quality) == (record.gram_hash, record.quality)
             && self.get_reversal(record.version).map(|update| update.compute_hash()) == record.changes.next_reversal
     }
 }
 
 impl BorshSerialize for Manifest {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { shards, serving_shards, reversal_parts, gram } = self;
-        (shards.len() as u32 | gram.as_ref().map_or(0, |_| GRAM_FLAG)).serialize(writer)?;
+        let Self { shards, serving_shards, reversal_parts, gram, quality } = self;
+        let flags = gram.as_ref().map_or(0, |_| GRAM_FLAG) | quality.map_or(0, |_| QUALITY_FLAG);
+        (shards.len() as u32 | flags).serialize(writer)?;
         shards.iter().try_for_each(|hash| hash.serialize(writer))?;
         (serving_shards, reversal_parts).serialize(writer)?;
-        gram.iter().try_for_each(|gram| gram.serialize(writer))
+        gram.iter().try_for_each(|gram| gram.serialize(writer))?;
+        quality.iter().try_for_each(|quality| quality.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = u32::deserialize_reader(reader)?;
-        let shards = (0..prefix & !GRAM_FLAG).map(|_| Digest::deserialize_reader(reader)).collect::<io::Result<_>>()?;
+        let shards = (0..prefix & !(GRAM_FLAG | QUALITY_FLAG))
+            .map(|_| Digest::deserialize_reader(reader))
+            .collect::<io::Result<_>>()?;
         let (serving_shards, reversal_parts) = BorshDeserialize::deserialize_reader(reader)?;
         let gram = (prefix & GRAM_FLAG != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
-        Ok(Self { shards, serving_shards, reversal_parts, gram })
+        let quality = (prefix & QUALITY_FLAG != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        Ok(Self { shards, serving_shards, reversal_parts, gram, quality })
     }
 }

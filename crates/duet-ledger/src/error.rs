@@ -56,7 +56,7 @@ pub enum LedgerError {
     #[error("the approval has sequence_number={actual}, expected {expected}; run the command again")]
     StaleApproval { expected: u64, actual: u64 },
     #[error("this operator has already approved another change ({0}); withdraw that approval first")]
-    ApprovalPending(CosignedChange),
+    ApprovalPending(Box<CosignedChange>),
     #[error("the abandonment does not apply, because {0}")]
     InvalidAbandonment(String),
     #[error(transparent)]

@@ -21,6 +21,7 @@ mod mark;
 mod noise;
 mod participation;
 mod predictor;
+mod quality;
 mod ranking;
 mod ranking_row;
 mod regression;
@@ -49,6 +50,7 @@ pub use mark::{ConfirmedRate, Mark};
 pub use noise::NoiseSampler;
 pub use participation::*;
 pub use predictor::{Predictor, Recommendation};
+pub use quality::{QualityCounts, QualityTrend, QualityWindow, TREND_VERSION_COUNT};
 pub use ranking::*;
 pub use ranking_row::RankedTrack;
 pub use rescaling::Rescaling;
@@ -63,5 +65,5 @@ pub use settings::{
     DEFAULT_MAX_STALENESS, DEFAULT_MIN_ROUND_SIZE, DEFAULT_UNIT, Error, MAX_UNIT, Rule, SAFE_RANKING_ROUND_SIZE,
     Settings,
 };
-pub use status::TrackStatus;
+pub use status::{RowAssignment, TrackStatus};
 pub use training::{select_rows, train};

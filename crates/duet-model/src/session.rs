@@ -1,7 +1,7 @@
 //! The input and the output of a training session, and the interface that each built-in rule implements.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::Rng;
+use rand::{Rng, RngExt};
 
 use crate::gram::Gram;
 use crate::participation::{Participation, PendingUpdate};
@@ -52,6 +52,8 @@ pub struct SessionInput<'a> {
     pub min_round_size: u32,
     /// The version's Gram matrix. Version 0 has none, nor has a version that was built under another rule than ranking.
     pub gram: Option<&'a Gram>,
+    /// The row that is reserved for the quality signal. See [`RowSelection::add_quality_row`].
+    pub quality_row: Option<u32>,
     /// The selected ratings.
     pub ratings: &'a [Rating],
     /// `rated_rows[i]` is the row of `ratings[i]`.
@@ -100,6 +102,18 @@ impl RowSelection {
         self.ratings.iter().map(|rating| rating.row).chain(self.cover_indices.iter().copied()).collect()
     }
 
+    /// Adds the `quality_row` with which the deployment started to the cover candidates, in place of a random one if the
+    /// selection is full. An upload of the first epoch can change only fetched rows.
+    pub fn add_quality_row(&mut self, quality_row: Option<u32>, rng: &mut impl Rng) {
+        let row_indices = self.list_row_indices();
+        let Some(quality_row) = quality_row.filter(|row| !row_indices.contains(row)) else { return };
+        match self.cover_indices.len() {
+            _ if row_indices.len() < MAX_RATING_COUNT => self.cover_indices.push(quality_row),
+            0 => {}
+            candidate_count => self.cover_indices[rng.random_range(0..candidate_count)] = quality_row,
+        }
+    }
+
     /// Pairs the selection with `rows`, which are in the order of [`Self::list_row_indices`]. A row that is `None` is omitted.
     pub fn attach_rows(self, rows: impl IntoIterator<Item = Option<Row>>) -> FetchedSelection {
         let mut rows = rows.into_iter();
@@ -122,6 +136,13 @@ impl SessionInput<'_> {
         if is_limited { MAX_SESSION_ROW_COUNT as usize } else { MAX_RATING_COUNT }
     }
 
+    /// Returns the quality row if the session can report to it. Only a compact key can change a row that was not fetched.
+    pub(crate) fn find_report_row(&self, settings: &Settings) -> Option<u32> {
+        let is_compact = self.get_max_row_count(settings) < MAX_RATING_COUNT;
+        let can_change = |&row: &u32| is_compact || self.list_rows().any(|(index, _)| index == row);
+        self.quality_row.filter(|row| settings.noise.is_none() && can_change(row))
+    }
+
     /// Returns whether the version is in the deployment's first epoch, in which every phone is new. A change of parameters
     /// ends that epoch, because a phone cannot tell whether it had ended under the earlier ones.
     pub(crate) fn is_first_epoch(&self, settings: &Settings) -> bool {
@@ -137,6 +158,7 @@ impl Default for SessionInput<'_> {
             has_changed_parameters: false,
             min_round_size: DEFAULT_MIN_ROUND_SIZE,
             gram: None,
+            quality_row: None,
             ratings: &[],
             rated_rows: &[],
             cover_rows: &[],

@@ -4,6 +4,8 @@
 //! no status decides whether a phone sends a rated row: an upload from the other side of a change would be alone in that
 //! row. `docs/design/threat-model.md` has the argument.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::row::{MARK_LANE, Row};
 
 /// The position of the status in [`MARK_LANE`]. The guard's mark has the bits below it.
@@ -25,6 +27,28 @@ pub enum TrackStatus {
     SeededAndRemoved,
     /// The row has no track yet. It gets no cover, and is in no recommendation.
     Unassigned,
+}
+
+/// Which rows of a version have no track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RowAssignment {
+    /// The rows from this index on are unassigned.
+    pub assigned_row_count: u32,
+    /// The row that is reserved for the quality signal. It counts as a removed track, so nothing else uses its sums.
+    pub quality_row: Option<u32>,
+}
+
+impl RowAssignment {
+    /// Fails if the quality row is unassigned, because `duet catalog add` would give it to a track.
+    pub fn validate(self) -> Result<(), String> {
+        match self.quality_row.filter(|&row| row >= self.assigned_row_count) {
+            Some(row) => Err(format!(
+                "quality_row={row} must be below the {} assigned rows; raise assigned_rows",
+                self.assigned_row_count
+            )),
+            None => Ok(()),
+        }
+    }
 }
 
 impl TrackStatus {
@@ -65,11 +89,12 @@ impl TrackStatus {
         if matches!(self, Self::Seeded | Self::SeededAndRemoved) { Self::SeededAndRemoved } else { Self::Removed }
     }
 
-    /// Returns the status in a version that does or does not assign the row.
-    pub fn update_assignment(self, is_assigned: bool) -> Self {
-        match (self, is_assigned) {
-            (_, false) => Self::Unassigned,
-            (Self::Unassigned, true) => Self::Active,
+    /// Returns the status of the row `row_index` in a version that has `assignment`.
+    pub fn update_assignment(self, row_index: u32, assignment: RowAssignment) -> Self {
+        match self {
+            _ if row_index >= assignment.assigned_row_count => Self::Unassigned,
+            _ if Some(row_index) == assignment.quality_row => self.add_removal(),
+            Self::Unassigned => Self::Active,
             _ => self,
         }
     }

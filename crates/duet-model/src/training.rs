@@ -68,7 +68,9 @@ mod tests {
         let mut rows = vec![[0; _]; ratings.len()];
         crate::generate_initial_rows(&Settings::default(), 1, 0, &mut rows);
         rows.iter_mut().for_each(|row| row[crate::COUNT_LANE..crate::MARK_LANE].fill(50_000));
-        let input = SessionInput { version, ratings, rated_rows: &rows, skips_padding, ..SessionInput::default() };
+        let (rated_rows, quality_row) = (&rows, Some(1_000));
+        let input =
+            SessionInput { version, ratings, rated_rows, quality_row, skips_padding, ..SessionInput::default() };
         let (settings, rng) = (Settings { rule, ..Settings::default() }, &mut ChaCha12Rng::seed_from_u64(1));
         PRODUCT_COUNT.set(0);
         train(&settings, &Participation::default(), input, rng);

@@ -17,6 +17,7 @@ const LATE_VERSION: u64 = 1_000;
 struct Phone {
     settings: Settings,
     min_round_size: u32,
+    quality_row: Option<u32>,
     skips_padding: bool,
     ratings: Vec<Rating>,
     participation: Participation,
@@ -29,6 +30,7 @@ impl Phone {
         Self {
             settings: Settings { rule: Rule::Ranking, ..Settings::default() },
             min_round_size: 4_000,
+            quality_row: None,
             skips_padding: true,
             ratings: (0..rating_count).map(|row| Rating { row, value: (1 + row % 5) as f32 }).collect(),
             participation: Participation::default(),
@@ -37,8 +39,9 @@ impl Phone {
     }
 
     fn run_session(&mut self, version: u64, rows: &[Row], gram: Option<&Gram>) -> Vec<(u32, Row)> {
-        let selection =
+        let mut selection =
             select_rows(&self.settings, &self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
+        selection.add_quality_row(self.quality_row, &mut self.rng);
         let indices = selection.list_row_indices();
         assert!(indices.len() <= MAX_RATING_COUNT && BTreeSet::from_iter(&indices).len() == indices.len());
         let fetched = selection.attach_rows(indices.iter().map(|&index| Some(rows[index as usize])));
@@ -47,6 +50,7 @@ impl Phone {
             has_changed_parameters: false,
             min_round_size: self.min_round_size,
             gram,
+            quality_row: self.quality_row,
             ratings: &fetched.ratings,
             rated_rows: &fetched.rated_rows,
             cover_rows: &fetched.cover_rows,
@@ -306,5 +310,63 @@ proptest! {
             }
         }
         prop_assert!(phone.run_session(LATE_VERSION + 1, &rows, Some(&gram)).is_empty());
+    }
+}
+
+const QUALITY_ROW: u32 = 1_999;
+
+/// Removes the report from the rows of an update, and returns whether it is a hit.
+fn take_report(rows: &mut Vec<(u32, Row)>) -> Option<bool> {
+    let (_, mut lanes) = rows.remove(rows.iter().position(|(index, _)| *index == QUALITY_ROW)?);
+    let [hit_count, report_count] = [COUNT_LANE, ACTIVITY_LANE].map(|lane| std::mem::take(&mut lanes[lane]));
+    assert!(matches!((hit_count, report_count), (0 | 1, 1)) && lanes == [0; LANE_COUNT]);
+    assert!(rows.iter().all(|(index, _)| *index != QUALITY_ROW));
+    Some(hit_count == 1)
+}
+
+#[test]
+fn a_phone_reports_whatever_it_has_rated_and_its_other_rows_stay_the_same() {
+    let rows = create_rows(2_000);
+    for (rating_count, version) in
+        [0, 1, 20, 280, 2_000].into_iter().flat_map(|count| [(count, 0), (count, LATE_VERSION)])
+    {
+        let mut phone = Phone { quality_row: Some(QUALITY_ROW), ..Phone::new(1, rating_count) };
+        let mut update = phone.run_session(version, &rows, None);
+        assert!(take_report(&mut update).is_some(), "{rating_count} ratings, version {version}");
+        if rating_count < MAX_RANKING_RATING_COUNT as u32 {
+            assert!(update == Phone::new(1, rating_count).run_session(version, &rows, None));
+        }
+    }
+}
+
+#[test]
+fn in_a_large_round_the_same_share_of_all_phones_reports_and_every_update_fits_a_compact_key() {
+    let rows = create_rows(2_000);
+    for rating_count in [0, 20] {
+        let has_report = |&seed: &u64| {
+            let (quality_row, min_round_size) = (Some(QUALITY_ROW), 16_000);
+            let mut update = Phone { quality_row, min_round_size, ..Phone::new(seed, rating_count) }.run_session(
+                LATE_VERSION,
+                &rows,
+                None,
+            );
+            assert!(update.len() == 4 || rating_count == 0);
+            take_report(&mut update).is_some()
+        };
+        assert!((210..290).contains(&(0..1_000).filter(has_report).count()));
+    }
+}
+
+#[test]
+fn a_quarter_of_the_reports_are_flipped() {
+    // The two rated tracks have the same direction or opposite ones, so the result is certain.
+    for (sign, expected) in [(1, 710..790), (-1, 210..290)] {
+        let mut rows = create_rows(2_000);
+        rows[1] = rows[0].map(|lane| sign * lane);
+        let is_hit = |&seed: &u64| {
+            let mut phone = Phone { quality_row: Some(QUALITY_ROW), ..Phone::new(seed, 2) };
+            take_report(&mut phone.run_session(LATE_VERSION, &rows, None)).unwrap()
+        };
+        assert!(expected.contains(&(0..1_000).filter(is_hit).count()));
     }
 }

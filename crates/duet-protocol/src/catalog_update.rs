@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::{SeedLimits, Settings};
+use duet_model::{RowAssignment, SeedLimits, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{Deployment, Digest, Error, MutableParameters, UpdatePart, Version, VersionRecord};
@@ -125,6 +125,14 @@ impl Deployment {
         let parameters = first_parameters.apply_changes(changed);
         let assigned_row_count = parameters.options.assigned_rows.unwrap_or(first_parameters.catalog_rows);
         assigned_row_count.max(added_row_end).min(parameters.catalog_rows)..parameters.catalog_rows
+    }
+
+    /// Like [`Self::get_unassigned_rows`], with the quality row.
+    pub fn get_row_assignment(&self, changed: Option<MutableParameters>, added_row_end: u32) -> RowAssignment {
+        RowAssignment {
+            assigned_row_count: self.get_unassigned_rows(changed, added_row_end).start,
+            quality_row: self.get_first_parameters().apply_changes(changed).options.quality_row,
+        }
     }
 }
 

@@ -123,6 +123,7 @@ impl Parameters {
         if let Some(assigned_rows) = self.options.assigned_rows.filter(|&row_count| row_count > self.catalog_rows) {
             return fail(format!("assigned_rows={assigned_rows} must be at most catalog_rows={}", self.catalog_rows));
         }
+        self.validate_quality_row().or_else(fail)?;
         self.options.validate_retention(self.max_staleness).or_else(fail)?;
         if let Some(row_count) = self.options.grown_catalog_rows.filter(|row_count| *row_count != self.catalog_rows) {
             return fail(format!("grown_catalog_rows={row_count} can only be set by `duet catalog grow`"));
@@ -134,6 +135,24 @@ impl Parameters {
         self.learning
             .validate(self.max_round_size, self.max_staleness)
             .or_else(|error| fail(format!("learning: {error}")))
+    }
+
+    fn validate_quality_row(&self) -> Result<(), String> {
+        match self.options.quality_row {
+            Some(row) if self.learning.noise.is_some() => {
+                Err(format!("quality_row={row} cannot be set in the differential-privacy mode, which has no reports"))
+            }
+            Some(row) if row >= self.catalog_rows => {
+                Err(format!("quality_row={row} must be below catalog_rows={}", self.catalog_rows))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns which rows have no track in version 0, if these are the first parameters.
+    pub fn get_first_assignment(&self) -> duet_model::RowAssignment {
+        let assigned_row_count = self.options.assigned_rows.unwrap_or(self.catalog_rows);
+        duet_model::RowAssignment { assigned_row_count, quality_row: self.options.quality_row }
     }
 
     /// Returns the size of the table and its sections.
@@ -269,6 +288,7 @@ impl Deployment {
             return Err(Error::Deployment("both profiles have the same identity key".into()));
         }
         leader.parameters.validate()?;
+        leader.parameters.get_first_assignment().validate().map_err(Error::Deployment)?;
         let id = hash_value(Domain::Deployment, &(&leader.parameters, &leader.keys, &helper.keys));
         let parameters = leader.parameters.clone();
         Self::from_parts(ProfilePair { leader, helper }, id, parameters, VerifiedHeaders::default())

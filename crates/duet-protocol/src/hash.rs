@@ -55,6 +55,7 @@ pub enum Domain {
     Losses = 86,
     CatalogUpdate = 87,
     CatalogModel = 88,
+    QualityModel = 89,
     ExpirySignature = 96,
     ListingSignature = 97,
 }

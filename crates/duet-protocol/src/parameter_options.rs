@@ -78,6 +78,9 @@ define_options! {
     10 => grown_catalog_rows: u32,
     /// The first rows, which have tracks without `duet catalog add`. The default is the first `catalog_rows`.
     11 => assigned_rows: u32,
+    /// The assigned row to which phones of the ranking rule report hits, so that the operators notice a damaged model. It has no
+    /// default because only the app knows a row without a track. Set it in any deployment of that rule (`journal/quality-signal.md`).
+    12 => quality_row: u32,
 }
 
 impl ParameterOptions {

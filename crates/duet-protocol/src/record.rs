@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::Gram;
+use duet_model::{Gram, QualityCounts};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::check_length;
@@ -148,6 +148,9 @@ pub struct VersionRecord {
     /// The additions and removals of tracks up to this version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub catalog: Option<CatalogRecord>,
+    /// The sum of the round's reports for the quality signal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quality: Option<QualityCounts>,
 }
 
 const NOISE_FLAG: u8 = 1;
@@ -156,6 +159,7 @@ const CHANGES_FLAG: u8 = 4;
 const GRAM_FLAG: u8 = 8;
 const LOSSES_FLAG: u8 = 16;
 const CATALOG_FLAG: u8 = 32;
+const QUALITY_FLAG: u8 = 64;
 
 impl BorshSerialize for VersionRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -170,6 +174,7 @@ impl BorshSerialize for VersionRecord {
             gram_hash,
             losses,
             catalog,
+            quality,
         } = self;
         let losses = Some(losses).filter(|losses| !losses.is_empty());
         let changes = Some(changes).filter(|changes| !changes.is_empty());
@@ -178,21 +183,25 @@ impl BorshSerialize for VersionRecord {
             | changes.map_or(0, |_| CHANGES_FLAG)
             | gram_hash.map_or(0, |_| GRAM_FLAG)
             | losses.map_or(0, |_| LOSSES_FLAG)
-            | catalog.map_or(0, |_| CATALOG_FLAG);
+            | catalog.map_or(0, |_| CATALOG_FLAG)
+            | quality.map_or(0, |_| QUALITY_FLAG);
         BorshSerialize::serialize(&(version, previous_hash, list, flags), writer)?;
         let mut hashes = noise_contributions.iter().flatten().chain([model_hash]).chain(serving_hash);
         hashes.try_for_each(|hash| BorshSerialize::serialize(hash, writer))?;
         changes.map_or(Ok(()), |changes| BorshSerialize::serialize(changes, writer))?;
         gram_hash.map_or(Ok(()), |hash| BorshSerialize::serialize(&hash, writer))?;
         losses.map_or(Ok(()), |losses| BorshSerialize::serialize(losses, writer))?;
-        catalog.map_or(Ok(()), |catalog| BorshSerialize::serialize(&catalog, writer))
+        catalog.map_or(Ok(()), |catalog| BorshSerialize::serialize(&catalog, writer))?;
+        quality.map_or(Ok(()), |quality| BorshSerialize::serialize(&quality, writer))
     }
 }
 
 impl BorshDeserialize for VersionRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, previous_hash, list, flags): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG | LOSSES_FLAG | CATALOG_FLAG) != 0 {
+        if flags & !(NOISE_FLAG | SERVING_FLAG | CHANGES_FLAG | GRAM_FLAG | LOSSES_FLAG | CATALOG_FLAG | QUALITY_FLAG)
+            != 0
+        {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a record has unknown flags={flags}")));
         }
         let noise_contributions = (flags & NOISE_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
@@ -210,6 +219,7 @@ impl BorshDeserialize for VersionRecord {
         }
         let losses = losses.unwrap_or_default();
         let catalog = (flags & CATALOG_FLAG != 0).then(|| CatalogRecord::deserialize_reader(reader)).transpose()?;
+        let quality = (flags & QUALITY_FLAG != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
         Ok(Self {
             version,
             previous_hash,
@@ -221,6 +231,7 @@ impl BorshDeserialize for VersionRecord {
             gram_hash,
             losses,
             catalog,
+            quality,
         })
     }
 }
@@ -255,7 +266,7 @@ impl VersionRecord {
         if self.changes.change_count == 0 { self.fold_hashes() } else { self.fold_serving_hash() }
     }
 
-    /// Folds `serving_hash`, and then `losses` and `catalog`.
+    /// Folds `serving_hash`, and then `losses`, `catalog` and `quality`.
     fn fold_serving_hash(&self) -> Self {
         let fold = |serving_hash| hash_value(Domain::ServedModel, &(self.model_hash, serving_hash));
         let mut model_hash = self.serving_hash.map_or(self.model_hash, fold);
@@ -265,18 +276,22 @@ impl VersionRecord {
         if let Some(catalog) = self.catalog {
             model_hash = hash_value(Domain::CatalogModel, &(model_hash, catalog));
         }
-        Self { model_hash, serving_hash: None, losses: Vec::new(), catalog: None, ..self.clone() }
+        if let Some(quality) = self.quality {
+            model_hash = hash_value(Domain::QualityModel, &(model_hash, quality));
+        }
+        Self { model_hash, serving_hash: None, losses: Vec::new(), catalog: None, quality: None, ..self.clone() }
     }
 
     /// Returns the shortest record with the same hash that still shows the parameters in force.
     fn fold_hashes(&self) -> Self {
-        let mut model_hash = self.fold_serving_hash().model_hash;
+        let folded = self.fold_serving_hash();
+        let mut model_hash = folded.model_hash;
         let folded_changes = OperatorChanges { parameters: None, ..self.changes };
         if !folded_changes.is_empty() {
             model_hash = hash_value(Domain::ChangedModel, &(model_hash, folded_changes));
         }
         let changes = OperatorChanges { parameters: self.changes.parameters, ..OperatorChanges::default() };
-        Self { model_hash, serving_hash: None, changes, losses: Vec::new(), catalog: None, ..self.clone() }
+        Self { model_hash, changes, ..folded }
     }
 
     /// Hashes the Gram matrix of a version's serving rows.

@@ -76,6 +76,9 @@ pub(crate) struct CoordinatorMetrics {
     pub(crate) open_round_uploads: Gauge,
     pub(crate) rounds_per_epoch: Gauge,
     pub(crate) observed_rounds_per_epoch: Gauge<f64, AtomicU64>,
+    hit_rate: Gauge<f64, AtomicU64>,
+    hit_rate_standard_error: Gauge<f64, AtomicU64>,
+    hit_rate_drop: Gauge<f64, AtomicU64>,
     pub(crate) undeleted_key_age_seconds: Gauge,
     pub(crate) live_workers: Gauge,
     worker_faults: Family<Labels<3>, Gauge>,
@@ -91,6 +94,13 @@ pub(crate) struct CoordinatorMetrics {
 }
 
 impl CoordinatorMetrics {
+    pub(crate) fn set_quality(&self, trend: &duet_model::QualityTrend) {
+        let latest = trend.windows.last();
+        self.hit_rate.set(latest.map_or(0.0, |window| window.hit_rate));
+        self.hit_rate_standard_error.set(latest.map_or(0.0, |window| window.standard_error));
+        self.hit_rate_drop.set(trend.compute_drop());
+    }
+
     pub(crate) fn new(monitor: &Monitor) -> Self {
         Self {
             is_primary: monitor.register_gauge("is_primary", "1 while this coordinator is the primary"),
@@ -104,6 +114,21 @@ impl CoordinatorMetrics {
             observed_rounds_per_epoch: monitor.register_metric(
                 "observed_rounds_per_epoch",
                 "The active devices divided by the size of a round, or 0 until that is measured",
+                Gauge::default(),
+            ),
+            hit_rate: monitor.register_metric(
+                "hit_rate",
+                "The share of phones for which the model finds a held-out track, or 0 without reports",
+                Gauge::default(),
+            ),
+            hit_rate_standard_error: monitor.register_metric(
+                "hit_rate_standard_error",
+                "The standard error of the hit rate, or 0 without reports",
+                Gauge::default(),
+            ),
+            hit_rate_drop: monitor.register_metric(
+                "hit_rate_drop",
+                "How far the hit rate is below its best recent value, beyond the noise of both",
                 Gauge::default(),
             ),
             undeleted_key_age_seconds: monitor.register_gauge(

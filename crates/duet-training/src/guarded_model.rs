@@ -1,7 +1,7 @@
 //! What the operators do with a round's sums, for a whole model in memory.
 
 use duet_dpf::serve_row;
-use duet_model::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MARK_LANE, Row};
+use duet_model::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MARK_LANE, Row, RowAssignment, TrackStatus};
 use duet_protocol::Parameters;
 use rayon::prelude::*;
 
@@ -43,7 +43,9 @@ impl GuardedModel {
                 let range = parameters.get_shard_rows(shard_index);
                 let mut state =
                     self.shards.get(shard_index as usize).map(|(_, state)| state.clone()).unwrap_or_default();
-                let mut check = guard.start_round(&mut state, total.round, total.upload_count, range.len());
+                let mut check = guard
+                    .start_round(&mut state, total.round, total.upload_count, range.len())
+                    .with_quality_row(parameters.options.quality_row, range.clone());
                 for (offset, index) in (0..).zip(range.start as usize..range.end as usize) {
                     check.inspect_row(offset, &next.rows[index], &total.sums[index]);
                 }
@@ -66,7 +68,8 @@ impl GuardedModel {
         shards.flat_map(|(first_row, offsets)| offsets.iter().map(move |offset| first_row + offset)).collect()
     }
 
-    fn add_findings(&mut self, Findings { reversals, suspects, marks }: Findings, first_row: u32) {
+    fn add_findings(&mut self, Findings { reversals, suspects, marks, quality }: Findings, first_row: u32) {
+        self.findings.quality = self.findings.quality.or(quality);
         self.findings.reversals.extend(reversals.into_iter().map(|(offset, lanes)| (first_row + offset, lanes)));
         self.findings.marks.extend(marks.into_iter().map(|(offset, mark)| (first_row + offset, mark)));
         for (version, offsets) in suspects {
@@ -75,10 +78,10 @@ impl GuardedModel {
     }
 
     /// Returns the row `index` as a phone fetches it.
-    pub fn fetch_row(&self, index: u32) -> Row {
+    pub fn fetch_row(&self, index: u32, assignment: RowAssignment) -> Row {
         let mut row = serve_row(&self.rows[index as usize]);
         row[MARK_LANE] = self.findings.marks.get(&index).map_or(0, |mark| mark.encode().cast_signed());
-        row
+        TrackStatus::Active.update_assignment(index, assignment).attach_to_row(row)
     }
 }
 

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, NoiseSampler, Participation, Row, Rule, SessionInput, Settings,
-    Update, generate_initial_rows, select_rows, train,
+    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, NoiseSampler, Participation, QualityCounts, Row, RowAssignment,
+    Rule, SessionInput, Settings, Update, generate_initial_rows, select_rows, train,
 };
 use duet_protocol::{ParameterOptions, Parameters};
 use rand::rngs::ChaCha12Rng;
@@ -38,6 +38,8 @@ pub struct PlaintextBackend<'a> {
     added_uploads: Vec<(Option<Device>, UploadRows)>,
     admission: Admission,
     options: ParameterOptions,
+    /// The reports of each round that has any, with the version that it produced.
+    quality_counts: Vec<(u64, QualityCounts)>,
     /// Seeds the operators' noise. Whoever knows its seed can subtract that noise, so it is independent of the plan.
     noise_seed: [u8; 32],
 }
@@ -61,6 +63,7 @@ impl<'a> PlaintextBackend<'a> {
             added_uploads: Vec::new(),
             admission: Admission::default(),
             options: ParameterOptions::default(),
+            quality_counts: Vec::new(),
             noise_seed: rand::random(),
         }
     }
@@ -107,6 +110,18 @@ impl<'a> PlaintextBackend<'a> {
     /// Returns what the guard found in the latest round.
     pub fn get_findings(&self) -> &Findings {
         &self.versions[0].findings
+    }
+
+    /// Returns the reports of each round that has any, with the version that it produced.
+    pub fn get_quality_counts(&self) -> &[(u64, QualityCounts)] {
+        &self.quality_counts
+    }
+
+    /// Replaces the rows of the latest version, as `duet model restore --exact` does. No phone trains on an earlier one.
+    pub fn restore_rows(&mut self, rows: Vec<Row>) {
+        self.versions.truncate(1);
+        self.versions[0].rows = rows;
+        self.grams = [self.compute_latest_gram()].into();
     }
 
     /// Returns the numbers of uploads that the range check and the device limit have stopped so far.
@@ -174,6 +189,7 @@ impl<'a> PlaintextBackend<'a> {
         self.versions.truncate(self.max_staleness + 1);
         self.grams.push_front(self.compute_latest_gram());
         self.grams.truncate(self.versions.len());
+        self.quality_counts.extend(self.get_findings().quality.map(|counts| (round + 1, counts)));
     }
 
     /// Returns the Gram matrix that the operators publish with the latest version, if the rule has one.
@@ -182,10 +198,17 @@ impl<'a> PlaintextBackend<'a> {
         let row_count = self.plan.get_row_count();
         let shards = (0..row_count.div_ceil(SHARD_ROW_COUNT)).into_par_iter().map(|shard| {
             let indices = shard * SHARD_ROW_COUNT..row_count.min((shard + 1) * SHARD_ROW_COUNT);
-            GramSums::from_rows(self.get_settings(), indices.map(|index| self.versions[0].fetch_row(index)))
+            GramSums::from_rows(
+                self.get_settings(),
+                indices.map(|index| self.versions[0].fetch_row(index, self.get_assignment())),
+            )
         });
         (self.get_settings().rule == Rule::Ranking)
             .then(|| shards.reduce(GramSums::default, |left, right| left.add_sums(&right)).compute_gram())
+    }
+
+    fn get_assignment(&self) -> RowAssignment {
+        RowAssignment { assigned_row_count: self.plan.get_row_count(), quality_row: self.plan.get_quality_row() }
     }
 
     fn get_settings(&self) -> &Settings {
@@ -199,7 +222,7 @@ impl<'a> PlaintextBackend<'a> {
             seed: self.plan.seed,
             max_staleness: DEFAULT_MAX_STALENESS.max(self.max_staleness as u32 + 1),
             learning: self.get_settings().clone(),
-            options: self.options,
+            options: ParameterOptions { quality_row: self.plan.get_quality_row(), ..self.options },
             ..Parameters::new(self.plan.get_row_count(), round_size, round_size)
         }
     }
@@ -210,14 +233,18 @@ impl<'a> PlaintextBackend<'a> {
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
         let (ratings, model) = (self.plan.get_ratings(round, user), &self.versions[staleness as usize]);
-        let selection = select_rows(&self.plan.settings, participation, &ratings, self.plan.get_row_count(), &mut rng);
-        let rows = selection.list_row_indices().into_iter().map(|index| Some(model.fetch_row(index)));
+        let mut selection =
+            select_rows(&self.plan.settings, participation, &ratings, self.plan.get_row_count(), &mut rng);
+        selection.add_quality_row(self.plan.get_quality_row(), &mut rng);
+        let rows =
+            selection.list_row_indices().into_iter().map(|index| Some(model.fetch_row(index, self.get_assignment())));
         let fetched = selection.attach_rows(rows);
         let input = SessionInput {
             version: round - staleness,
             has_changed_parameters: self.changed_settings.is_some(),
             min_round_size: self.plan.get_assumed_round_size(self.get_settings().rule),
             gram: self.grams[staleness as usize].as_ref(),
+            quality_row: self.plan.get_quality_row(),
             ratings: &fetched.ratings,
             rated_rows: &fetched.rated_rows,
             cover_rows: &fetched.cover_rows,

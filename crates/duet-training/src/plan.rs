@@ -38,6 +38,7 @@ pub struct Plan {
     /// An imported version 0.
     pub initial_rows: Option<Vec<Row>>,
     has_churn: bool,
+    has_quality_row: bool,
 }
 
 impl Default for PlanOptions {
@@ -91,6 +92,7 @@ impl Plan {
             injected_update: None,
             initial_rows: None,
             has_churn: false,
+            has_quality_row: false,
         })
     }
 
@@ -99,6 +101,12 @@ impl Plan {
     pub fn with_churn(mut self) -> Self {
         self.schedule.apply_churn(self.seed, self.dataset.ratings.len() as u32);
         Self { has_churn: true, ..self }
+    }
+
+    /// Appends a row for the quality signal to those of the tracks.
+    pub fn with_quality_row(mut self) -> Self {
+        self.initial_rows.iter_mut().for_each(|rows| rows.push([0; _]));
+        Self { has_quality_row: true, ..self }
     }
 
     /// Cuts half of the rounds to a half, a fifth or a twentieth of their users.
@@ -127,7 +135,12 @@ impl Plan {
 
     /// Returns the number of rows in the model.
     pub fn get_row_count(&self) -> u32 {
-        self.dataset.track_ids.len() as u32
+        self.dataset.track_ids.len() as u32 + u32::from(self.has_quality_row)
+    }
+
+    /// Returns the row that is reserved for the quality signal.
+    pub fn get_quality_row(&self) -> Option<u32> {
+        self.has_quality_row.then_some(self.dataset.track_ids.len() as u32)
     }
 
     /// Returns the generator with which `user` selects ratings and trains in `round`.

@@ -59,7 +59,8 @@ pub async fn run_training<B: Backend>(
     let mut curve = Vec::new();
     for version in 0..=rounds.len() {
         if (version % interval == 0 || version == rounds.len())
-            && let Some(test_rmse) = measure_rmse(&plan.dataset, &plan.settings, backend.get_rows().await?)
+            && let Some(test_rmse) =
+                measure_rmse(&plan.dataset, &plan.settings, &backend.get_rows().await?[..plan.dataset.track_ids.len()])
         {
             let epoch = version as f64 / f64::from(plan.schedule.rounds_per_epoch);
             let point = CurvePoint { version: version as u64, epoch, test_rmse };

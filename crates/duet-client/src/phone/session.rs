@@ -176,10 +176,9 @@ impl Phone {
         let participation = self.store.read(|state| Ok(state.participation)).await?;
         let deployment = self.connection.get_current_deployment();
         let parameters = deployment.get_parameters();
-        Ok((
-            select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng),
-            parameters.catalog_rows,
-        ))
+        let mut selection = select_rows(&parameters.learning, &participation, ratings, parameters.catalog_rows, rng);
+        selection.add_quality_row(parameters.options.quality_row, rng);
+        Ok((selection, parameters.catalog_rows))
     }
 
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].
@@ -214,18 +213,19 @@ impl Phone {
                 let message = format!("the input is from version {version}, expected at least {min_version}");
                 return Err(Error::InvalidArgument(message));
             }
-            let deployment = connection.get_deployment();
+            let parameters = connection.get_deployment().get_parameters().apply_changes(changed_parameters);
             let input = SessionInput {
                 version: version.0,
                 has_changed_parameters: changed_parameters.is_some(),
                 min_round_size,
                 gram: gram.as_deref(),
+                quality_row: parameters.options.quality_row,
                 ratings: &ratings,
                 rated_rows: &rows,
                 cover_rows: &cover_rows,
                 skips_padding: false,
             };
-            let settings = deployment.get_parameters().apply_changes(changed_parameters).learning;
+            let settings = parameters.learning;
             let update = train(&settings, participation, input, &mut rng);
             let is_compact = input.get_max_row_count(&settings) <= duet_dpf::MAX_COMPACT_ROWS;
             let source = if is_compact { KeySource::Compact } else { KeySource::Tree(tree) };

@@ -40,7 +40,7 @@ impl Cosigner {
     pub fn approve_change(&mut self, chain: &Chain, approval: Arc<Approval>) -> Result<(), LedgerError> {
         match self.get_approval(chain) {
             _ if self.get_latest_approval() == Some(&approval) => Ok(()),
-            Some(pending) => Err(LedgerError::ApprovalPending(pending.change.clone())),
+            Some(pending) => Err(LedgerError::ApprovalPending(pending.change.clone().into())),
             None => chain.check_approval(&approval).map(|()| self.approval = Some(approval)),
         }
     }

@@ -72,7 +72,7 @@ impl Build {
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
         let has_unchecked_uploads =
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
-        let (replacement, assigned_row_count) = (chain.get_replacement(), chain.count_next_assigned_rows());
+        let (replacement, assignment) = (chain.get_replacement(), chain.derive_next_assignment());
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             catalog_rows: parameters.catalog_rows,
             hash,
@@ -93,7 +93,7 @@ impl Build {
                 UpdateOrigin::Reversal(_) => None,
                 origin => Some((origin, *update.parts.get(&index)?)),
             }),
-            assigned_row_count,
+            assignment,
         };
         self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
         self.growth_inputs = grow_bases(&mut self.bases, parameters.get_geometry(), chain.get_next_geometry());
@@ -264,7 +264,8 @@ impl Build {
         builds.keys().copied().eq(0..shard_count as u32).then_some(())?;
         let add_build = |sums: GramSums, build: &ShardBuild| Some(sums.add_sums(build.gram_sums.as_deref()?));
         let gram = builds.values().try_fold(GramSums::default(), add_build).map(|sums| Arc::new(sums.compute_gram()));
-        let mut manifest = Manifest { gram, ..Manifest::default() };
+        let quality = builds.values().find_map(|build| build.quality);
+        let mut manifest = Manifest { gram, quality, ..Manifest::default() };
         for blob in builds.into_values().flat_map(|build| build.blobs) {
             match blob {
                 BlobId::Shard { hash, .. } => manifest.shards.push(hash),
@@ -282,7 +283,7 @@ impl Build {
         if self.version == Version(0) {
             let create_build = |blob| match blob {
                 BlobId::Shard { version, index, .. } => {
-                    Some(ShardBuild { version, index, base: None, blobs: vec![blob], gram_sums: None })
+                    Some(ShardBuild { version, index, base: None, blobs: vec![blob], gram_sums: None, quality: None })
                 }
                 _ => None,
             };

@@ -47,8 +47,13 @@ fn a_model_is_incomplete_without_a_shard_or_a_part_of_its_reversal() {
     pair.publish_version();
     pair.fill_round();
     let shards = create_manifest(Version(1)).shards;
-    let manifest =
-        Manifest { serving_shards: shards.clone(), shards, reversal_parts: [(0, create_digest(9))].into(), gram: None };
+    let manifest = Manifest {
+        serving_shards: shards.clone(),
+        shards,
+        reversal_parts: [(0, create_digest(9))].into(),
+        gram: None,
+        quality: None,
+    };
     let publication = pair.keys.sign_publication(pair.get_chain(), manifest);
     pair.commit_block(BlockBody { publication, ..pair.create_body() });
     pair.complete_rounds(3);

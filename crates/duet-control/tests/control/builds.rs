@@ -7,7 +7,7 @@ use duet_control::{Event, ShardBuild, Task};
 use duet_dpf::Width;
 use duet_ledger::{BlobId, BlockBody, Manifest, Policy, Rules};
 use duet_model::Rule;
-use duet_protocol::{Round, UpdateOrigin, Version};
+use duet_protocol::{Round, UpdateOrigin, Version, VersionRecord};
 
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::scheduler::{Harness, SETTLING_MS, STEP_MS, create_registration, list_builds};
@@ -20,7 +20,14 @@ fn start_builds() -> (Harness, [ShardBuild; 2]) {
     let mut builds = Vec::new();
     for (_, task) in list_builds(&harness.run_for(SETTLING_MS)) {
         let Task::Build { version, index, base } = task else { unreachable!() };
-        builds.push(ShardBuild { version, index, base, blobs: create_blobs(index, index.into(), 10), gram_sums: None });
+        builds.push(ShardBuild {
+            version,
+            index,
+            base,
+            blobs: create_blobs(index, index.into(), 10),
+            gram_sums: None,
+            quality: None,
+        });
     }
     builds.sort();
     (harness, builds.try_into().unwrap())
@@ -54,6 +61,7 @@ fn create_manifest(builds: &[ShardBuild]) -> Manifest {
         shards: list_hashes(0),
         serving_shards: list_hashes(1),
         gram: None,
+        quality: None,
         reversal_parts: builds.iter().filter_map(get_part).collect(),
     }
 }
@@ -69,8 +77,10 @@ fn publish_manifest(harness: &mut Harness, manifest: Manifest) {
 }
 
 #[test]
-fn a_manifest_has_the_gram_matrix_of_all_builds_and_its_record_commits_to_it() {
+fn a_manifest_has_the_gram_matrix_and_the_reports_of_all_builds_and_its_record_commits_to_them() {
     let (mut harness, mut builds) = start_builds();
+    let quality = Some(duet_model::QualityCounts { report_count: 2, hit_count: 1 });
+    builds[1].quality = quality;
     let rows = [std::array::from_fn(|lane| lane as i32 % 67), std::array::from_fn(|lane| 67 - lane as i32)];
     for (build, row) in builds.iter_mut().zip(rows) {
         build.gram_sums = Some(Arc::new(duet_model::GramSums::from_rows(&Default::default(), [row])));
@@ -78,11 +88,15 @@ fn a_manifest_has_the_gram_matrix_of_all_builds_and_its_record_commits_to_it() {
     }
     let gram = Some(Arc::new(duet_model::GramSums::from_rows(&Default::default(), rows).compute_gram()));
     let manifest = find_manifest(&harness).unwrap();
-    assert_eq!(manifest, Manifest { gram, ..create_manifest(&builds) });
+    assert_eq!(manifest, Manifest { gram, quality, ..create_manifest(&builds) });
     assert_eq!(duet_protocol::decode::<Manifest>(&duet_protocol::encode(&manifest)).unwrap(), manifest);
     publish_manifest(&mut harness, manifest.clone());
     let record = &harness.pair.get_chain().get_version(Version(1)).unwrap().record;
     assert!(record.gram_hash.is_some() && manifest.matches(record) && !create_manifest(&builds).matches(record));
+    assert!(record.quality == quality && !Manifest { quality: None, ..manifest }.matches(record));
+    assert_eq!(&duet_protocol::decode::<VersionRecord>(&duet_protocol::encode(record)).unwrap(), record);
+    assert_eq!(record.fold_for_fetch().compute_hash(), record.compute_hash());
+    assert_ne!(VersionRecord { quality: None, ..record.clone() }.compute_hash(), record.compute_hash());
 }
 
 #[test]

@@ -20,7 +20,8 @@ fn the_scheduler_accepts_every_report_that_decodes() {
     let blobs: Vec<BlobId> = chain.list_required_blobs().collect();
     let query =
         TotalQuery { round: Round(3), shard_index: 1, kind: PassKind::Widened, widths: RowWidths::new(&[None]) };
-    let build = ShardBuild { version: Version(4), index: 1, base: None, blobs: vec![blobs[1]], gram_sums: None };
+    let build =
+        ShardBuild { version: Version(4), index: 1, base: None, blobs: vec![blobs[1]], gram_sums: None, quality: None };
     let events = vec![
         Event::Aggregation(AggregationEvent::Evaluated(Round(3), 1)),
         Event::Aggregation(AggregationEvent::EvaluationFailed(Round(4), 0)),

@@ -104,7 +104,8 @@ fn a_request_waits_while_shards_are_still_being_built() {
     request_total(&mut harness, 0, PassKind::Widened);
     for _ in 0..6 {
         // This build has other inputs than the chain, so its shard stays unbuilt.
-        let build = ShardBuild { version: Version(1), index: 1, base: None, blobs: Vec::new(), gram_sums: None };
+        let build =
+            ShardBuild { version: Version(1), index: 1, base: None, blobs: Vec::new(), gram_sums: None, quality: None };
         harness.report_event(1, AggregationEvent::Built(Box::new(build), Verification::Checksum));
         assert_eq!(list_parts(&harness.run_for(1000)), []);
     }

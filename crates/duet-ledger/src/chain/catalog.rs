@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::RowAssignment;
 use duet_protocol::{CatalogRecord, Error, Round, Version};
 
 use super::Chain;
@@ -105,10 +106,10 @@ impl Chain {
         record.map_or(0..0, |record| record.get_unassigned_rows(&self.deployment))
     }
 
-    /// Returns the number of assigned rows in the next version. It is final once that version's round is sealed.
-    pub fn count_next_assigned_rows(&self) -> u32 {
+    /// Returns which rows have no track in the next version. That is final once its round is sealed.
+    pub fn derive_next_assignment(&self) -> RowAssignment {
         let added_row_end = self.derive_next_catalog().map_or(0, |record| record.added_row_end);
-        self.deployment.get_unassigned_rows(self.derive_next_parameters(), added_row_end).start
+        self.deployment.get_row_assignment(self.derive_next_parameters(), added_row_end)
     }
 
     /// Returns whether a catalog update can be agreed now: all earlier updates and changes are published.

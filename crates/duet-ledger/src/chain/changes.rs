@@ -227,6 +227,7 @@ impl Chain {
         }
         if let CosignedChange::SetParameters(parameters) = approval.change {
             self.deployment.get_parameters().validate_changes(parameters)?;
+            self.check_quality_row(parameters)?;
         }
         self.check_change(&approval.change)
     }

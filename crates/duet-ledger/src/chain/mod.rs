@@ -7,6 +7,7 @@ mod checkpoint;
 mod execution;
 mod expiry;
 mod losses;
+mod quality;
 mod retention;
 mod round_size;
 mod summary;
@@ -211,6 +212,7 @@ impl Chain {
             gram_hash: manifest.compute_gram_hash(),
             losses: self.derive_next_losses(),
             catalog: self.derive_next_catalog(),
+            quality: manifest.quality,
         };
         let Some(round) = version.get_source_round() else {
             return parameters.initial_model_hash.is_none_or(|expected| expected == model_hash).then_some(record);

@@ -62,7 +62,7 @@ fn an_update_shares_the_open_round_and_expires_no_upload() {
     assert!(pair.get_chain().get_acked_blocks().get_latest() != acked_block);
     assert!(pair.get_chain().list_active_blobs().any(|active| active == blob));
     pair.fill_round();
-    assert_eq!(pair.get_chain().count_next_assigned_rows(), 1600);
+    assert_eq!(pair.get_chain().derive_next_assignment().assigned_row_count, 1600);
     pair.publish_version();
     assert_eq!(pair.submit_uploads(&[create_upload(2, 1)]), [Verdict::Included(Round(2))]);
 

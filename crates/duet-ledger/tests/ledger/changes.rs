@@ -49,6 +49,7 @@ pub fn publish_reversal(pair: &mut LedgerPair) -> BlobId {
     let manifest = Manifest {
         serving_shards: shards.clone(),
         gram: None,
+        quality: None,
         reversal_parts: [(0, hash)].into(),
         ..Manifest::from_shards(shards)
     };

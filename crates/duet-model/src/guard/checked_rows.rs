@@ -90,7 +90,7 @@ impl CheckedRows {
         period: CheckPeriod,
         catalog_rows: u32,
         popularities: &[Popularity],
-        reversed_indices: impl Iterator<Item = u32>,
+        required_indices: impl Iterator<Item = u32>,
     ) {
         let budget_rows =
             (catalog_rows / BUDGET_DIVISOR).max(MIN_BUDGET_ROWS.min(catalog_rows.div_ceil(SMALL_BUDGET_DIVISOR)));
@@ -104,7 +104,7 @@ impl CheckedRows {
         }
         let min_volume = Volume::from_share(MAX_RATING_COUNT as u32, budget_rows);
         let busy_indices = list_rows().filter(|(_, row)| row.volume >= min_volume).map(|(index, _)| index);
-        let indices = ranks.into_iter().map(|(_, index)| index).chain(busy_indices).chain(reversed_indices);
+        let indices = ranks.into_iter().map(|(_, index)| index).chain(busy_indices).chain(required_indices);
         self.0.insert(period, Vec::from_iter(BTreeSet::from_iter(indices)));
     }
 }

@@ -1,13 +1,14 @@
 //! Judges the rows of one round.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::checked_rows::{CheckPeriod, Popularity};
 use super::raters::RaterHistory;
 use super::state::GuardState;
 use super::sum_limits::SumLimits;
 use crate::disclosure::Policy;
-use crate::{ACTIVITY_LANE, COUNT_LANE, ConfirmedRate, Mark, Row, Rule, Settings};
+use crate::{ACTIVITY_LANE, COUNT_LANE, ConfirmedRate, Mark, QualityCounts, Row, Rule, Settings};
 
 /// A mark stays for this many epochs after its reversal, so that phones learn which contributions were cancelled. The
 /// row is checked for as long.
@@ -44,6 +45,7 @@ pub struct RoundCheck<'a> {
     state: &'a mut GuardState,
     round: u64,
     upload_count: u32,
+    quality_index: Option<u32>,
     findings: Findings,
     /// The period that the new version starts, if the guard must select its checked rows.
     new_period: Option<CheckPeriod>,
@@ -68,6 +70,8 @@ pub struct Findings {
     pub suspects: BTreeMap<u64, Vec<u32>>,
     /// The marks of the new version.
     pub marks: BTreeMap<u32, Mark>,
+    /// The reports in the quality row, if it has any and the range check has bounded every one.
+    pub quality: Option<QualityCounts>,
 }
 
 impl Guard {
@@ -106,6 +110,7 @@ impl Guard {
             state,
             round,
             upload_count,
+            quality_index: None,
             findings: Findings::default(),
             new_period: (self.has_activity && period.get_first_version() == round + 1).then_some(period),
             popularities: Vec::new(),
@@ -117,6 +122,12 @@ impl Guard {
 }
 
 impl RoundCheck<'_> {
+    /// Names the quality row, if it is one of the `row_indices` that the state covers. Every later period checks it.
+    pub fn with_quality_row(self, quality_row: Option<u32>, row_indices: Range<u32>) -> Self {
+        let quality_index = quality_row.filter(|row| row_indices.contains(row)).map(|row| row - row_indices.start);
+        Self { quality_index, ..self }
+    }
+
     /// Tests the phones' `sum` for the row `index`, operators' noise included. `base` is the row that it is added to,
     /// which includes the round's operator updates. The indices must be ascending.
     pub fn inspect_row(&mut self, index: u32, base: &Row, sum: &Row) {
@@ -128,6 +139,9 @@ impl RoundCheck<'_> {
         } else if exceeds_limits {
             // Many admitted uploads, values that cancel in the check by chance, or an operator's false total can cause this.
             self.findings.suspects.entry(self.round).or_default().push(index);
+        }
+        if Some(index) == self.quality_index && self.is_checked_in_every_upload(index) {
+            self.findings.quality = QualityCounts::from_sum(sum, self.upload_count);
         }
         if self.guard.has_activity {
             self.track_contributions(index, base, (!has_failed).then_some(sum));
@@ -148,8 +162,8 @@ impl RoundCheck<'_> {
         let (GuardOptions { catalog_rows, max_staleness, .. }, version) = (self.guard.options, self.round + 1);
         self.state.checked_rows.remove_before(version.saturating_sub(max_staleness.into()));
         if let Some(period) = self.new_period {
-            let reversed_indices = self.state.reversal_marks.keys().copied();
-            self.state.checked_rows.select_rows(period, catalog_rows, &self.popularities, reversed_indices);
+            let required_indices = self.state.reversal_marks.keys().copied().chain(self.quality_index);
+            self.state.checked_rows.select_rows(period, catalog_rows, &self.popularities, required_indices);
         }
         self.findings.marks = self.state.reversal_marks.clone();
         if !self.guard.has_rate_marks {

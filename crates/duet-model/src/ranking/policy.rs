@@ -11,6 +11,8 @@ pub(crate) const MAX_SESSION_ROW_COUNT: u32 = 4;
 /// The cover rows in the smallest round, for each row that a session may send. They hide the few phones that have ratings
 /// left to send, so they continue for life.
 const ROUND_COVER_ROW_COUNT: f32 = 250.0;
+/// The quality reports in the smallest round. They take a slot of the key, so larger rounds have a smaller share of them.
+const ROUND_REPORT_COUNT: f64 = 4_000.0;
 
 /// The limits of one session.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,6 +23,8 @@ pub(super) struct Policy {
     pub max_row_count: usize,
     /// The probability that a session with a free slot adds a cover row.
     pub cover_probability: f32,
+    /// The probability that a session reports for the quality signal.
+    pub report_probability: f64,
 }
 
 impl Policy {
@@ -31,6 +35,7 @@ impl Policy {
             signal_norm: (signal_share * DIMENSION as f32).sqrt(),
             max_row_count: max_row_count as usize,
             cover_probability: (ROUND_COVER_ROW_COUNT * max_row_count as f32 / min_round_size.max(1) as f32).min(1.0),
+            report_probability: (ROUND_REPORT_COUNT / f64::from(min_round_size.max(1))).min(1.0),
         }
     }
 }

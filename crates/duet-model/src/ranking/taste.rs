@@ -7,7 +7,7 @@ use crate::row::{DIMENSION, Row};
 use crate::settings::Settings;
 
 /// Keeps whitening from amplifying the noise of the first rounds.
-const TRAINING_RIDGE: Ridge = Ridge { numerator: 50.0, limit: 1.0 };
+pub(super) const TRAINING_RIDGE: Ridge = Ridge { numerator: 50.0, limit: 1.0 };
 /// The weight of the rated tracks that resemble the target, beside the weight 1 of all rated tracks.
 const NEIGHBOR_WEIGHT: f32 = 0.5;
 /// The weight of a rating below the mean. It still shows that the listener chose the track.

@@ -10,6 +10,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::contribution::{Contribution, encode_contribution, encode_within_sensitivity};
 use super::policy::Policy;
+use super::report::create_report;
 use super::taste::{Taste, compute_weight};
 use crate::mark::awaits_reversal;
 use crate::participation::{Participation, PendingUpdate, Role, RowHistory};
@@ -30,7 +31,7 @@ const FREQUENT_RATE: f32 = 7.0;
 /// The weight, in ratings, of the guess that a listener's ratings have no offset.
 const OFFSET_PRIOR: f32 = 2.0;
 /// Stands in for the rows that a session lacks. Its lanes are ordinary, so that no operation on them is faster or slower.
-const PADDING_ROW: Row = [2; LANE_COUNT];
+pub(super) const PADDING_ROW: Row = [2; LANE_COUNT];
 
 pub(crate) struct RankingRule;
 
@@ -71,6 +72,12 @@ impl TrainingRule for RankingRule {
         rng: &mut dyn Rng,
     ) -> Update {
         let (policy, session) = (Policy::new(input.min_round_size), participation.session_count);
+        // Whether a phone reports must not depend on its ratings, or the number of reports would say something about them.
+        let report_row = input.find_report_row(settings);
+        let is_reporting = report_row.is_some() && rng.random_bool(policy.report_probability);
+        let is_track = |row_index: u32| Some(row_index) != input.quality_row;
+        let cover_rows = &Vec::from_iter(input.cover_rows.iter().copied().filter(|(index, _)| is_track(*index)));
+        let input = SessionInput { cover_rows, ..input };
         // In the first epoch every phone is new. Later the lists show which few phones are, so they get no more slots.
         let is_bootstrap = session == 0 && input.is_first_epoch(settings);
         let slot_count = match &settings.noise {
@@ -78,9 +85,13 @@ impl TrainingRule for RankingRule {
             None if !is_bootstrap => policy.max_row_count,
             _ => MAX_RATING_COUNT,
         };
+        let slot_count = slot_count.min(input.get_max_row_count(settings) - usize::from(is_reporting));
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| get_rated_history(participation, rating)));
-        let is_unsent = |&index: &usize| is_sendable(settings, &histories[index], &input.rated_rows[index]);
-        let mut targets = Vec::from_iter((0..histories.len()).filter(is_unsent));
+        let is_unsent = |&index: &usize| {
+            is_track(input.ratings[index].row) && is_sendable(settings, &histories[index], &input.rated_rows[index])
+        };
+        let unsent_indices = Vec::from_iter((0..histories.len()).filter(is_unsent));
+        let mut targets = unsent_indices.clone();
         targets.shuffle(rng);
         targets.sort_by_key(|&index| Reverse(histories[index].first_session));
         targets.truncate(slot_count);
@@ -106,6 +117,8 @@ impl TrainingRule for RankingRule {
             rows.push((index, encode_contribution(settings, &Contribution::sample_cover(settings, &row, rng), rng)));
             histories.push((index, create_history(session, Role::Cover)));
         }
+        let report = report_row.map(|index| (index, create_report(settings, &input, &unsent_indices, rng)));
+        rows.extend(black_box(report).filter(|_| is_reporting));
         let pending = PendingUpdate { histories, session_count: session.saturating_add(1), ..Default::default() };
         Update { rows, pending }
     }

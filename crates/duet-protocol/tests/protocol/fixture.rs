@@ -90,6 +90,7 @@ impl Fixture {
             gram_hash: None,
             losses: Vec::new(),
             catalog: None,
+            quality: None,
         };
         SignedVersion { header: self.sign_header(Digest::default(), record.compute_hash()), record }
     }

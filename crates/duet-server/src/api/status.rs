@@ -43,6 +43,10 @@ pub struct LedgerStatus {
     pub rounds_per_epoch: u32,
     /// The active devices divided by the size of a round, once the primary has [measured](duet_control::EpochMeter) that.
     pub observed_rounds_per_epoch: Option<f64>,
+    /// The row that is reserved for the quality signal.
+    pub quality_row: Option<u32>,
+    /// The hit rate that phones have reported.
+    pub quality_trend: duet_model::QualityTrend,
     /// The rate at which uploads entered the ledger in the last 10 seconds.
     pub uploads_per_second: f64,
     /// Whether this operator's administrator has paused the rounds.

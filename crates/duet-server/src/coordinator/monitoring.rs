@@ -28,6 +28,7 @@ impl Coordinator {
                 metrics.published_version.set(chain.get_next_version().0 as i64 - 1);
                 metrics.open_round.set(chain.get_open_round().0 as i64);
                 metrics.open_round_uploads.set(chain.get_open_upload_count().into());
+                metrics.set_quality(&chain.compute_quality_trend());
             });
             let term = self.term.borrow().clone();
             if let Some(term) = &term {

@@ -194,6 +194,8 @@ impl PrimaryState {
                 min_round_size: chain.get_min_round_size(),
                 rounds_per_epoch: chain.get_parameters().learning.rounds_per_epoch,
                 observed_rounds_per_epoch,
+                quality_row: chain.get_parameters().options.quality_row,
+                quality_trend: chain.compute_quality_trend(),
                 uploads_per_second: throughput.get_uploads_per_second(self.get_time(), chain),
                 is_paused: cosigner.has_own_pause(settings),
                 refusal: None,

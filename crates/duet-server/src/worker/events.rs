@@ -87,7 +87,8 @@ mod tests {
         let queue = EventQueue::default();
         for index in 0..2_000 {
             let (version, gram_sums) = (duet_protocol::Version(1), Some(Default::default()));
-            let build = duet_control::ShardBuild { version, index, base: None, blobs: Vec::new(), gram_sums };
+            let build =
+                duet_control::ShardBuild { version, index, base: None, blobs: Vec::new(), gram_sums, quality: None };
             queue.push(Event::Aggregation(AggregationEvent::Built(Box::new(build), Verification::Checksum)), false);
         }
         let size_bytes = duet_protocol::encode(&queue.take_batch()).len();

@@ -175,7 +175,7 @@ impl StubWorker {
                 let hash = hash_bytes(&encode(&(version, index)));
                 let serving_shard = base.map(|_| BlobId::ServingShard { version, index, hash, has_reversal: false });
                 let blobs = Vec::from_iter(serving_shard.into_iter().chain([BlobId::Shard { version, index, hash }]));
-                let build = ShardBuild { version, index, base, blobs: blobs.clone(), gram_sums: None };
+                let build = ShardBuild { version, index, base, blobs: blobs.clone(), gram_sums: None, quality: None };
                 self.events
                     .push(Event::Aggregation(AggregationEvent::Built(Box::new(build), Verification::Checksum)), false);
                 for blob in blobs {

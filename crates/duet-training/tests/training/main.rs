@@ -6,6 +6,7 @@ mod leakage;
 mod learning;
 mod marks;
 mod model_files;
+mod quality;
 mod ranking;
 mod rating_columns;
 mod rating_file_properties;

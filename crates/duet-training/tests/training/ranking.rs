@@ -19,7 +19,7 @@ const GENRE_COUNT: u32 = 40;
 const TRACK_COUNT: u32 = 1_200;
 
 /// Each listener likes 12 tracks, one of them held out. Nearly all are in one genre, which is the row modulo [`GENRE_COUNT`].
-fn generate_likes(user_count: u32) -> Dataset {
+pub fn generate_likes(user_count: u32) -> Dataset {
     let (mut rng, mut dataset) = (ChaCha12Rng::seed_from_u64(1), Dataset::default());
     let popularity = Zipf::new(f64::from(TRACK_COUNT / GENRE_COUNT), 0.8).unwrap();
     dataset.track_ids = (0..TRACK_COUNT).map(|row| format!("t{row}")).collect();

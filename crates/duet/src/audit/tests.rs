@@ -80,6 +80,7 @@ impl History {
             gram_hash: None,
             losses: Vec::new(),
             catalog: None,
+            quality: None,
         };
         let mut versions = vec![history.sign_version(record.clone(), 1)];
         for (round, list) in (0..).map(Round).zip(lists) {

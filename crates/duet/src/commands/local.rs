@@ -37,6 +37,9 @@ pub struct Arguments {
     /// The first rows, which have tracks. `duet catalog add` assigns the others. Fixed at the first start [default: all]
     #[arg(long, value_name = "ROWS")]
     assigned_rows: Option<u32>,
+    /// An assigned row without a track, for the quality signal. Fixed at the first start [default: none]
+    #[arg(long, value_name = "ROW")]
+    quality_row: Option<u32>,
     /// No round has fewer uploads, fixed at the first start [default: 1]
     #[arg(long, value_name = "UPLOADS")]
     min_round_size: Option<u32>,
@@ -90,6 +93,7 @@ impl Arguments {
             options.parameters.set_default_sections();
         }
         set_if_given(&mut options.parameters.options.assigned_rows, self.assigned_rows.map(Some));
+        set_if_given(&mut options.parameters.options.quality_row, self.quality_row.map(Some));
         set_if_given(&mut options.parameters.min_round_size, self.min_round_size);
         set_if_given(&mut options.parameters.options.retained_models, self.retained_models.map(Some));
         set_if_given(&mut options.round_size, self.round_size);

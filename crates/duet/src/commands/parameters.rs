@@ -60,6 +60,9 @@ struct NewValues {
     /// The first rows, which have tracks without `duet catalog add`. Rows that it has assigned stay so
     #[arg(long, value_name = "ROWS")]
     assigned_rows: Option<u32>,
+    /// An assigned row for the quality signal. It counts as removed for good, so the app must map no track to it
+    #[arg(long, value_name = "ROW")]
+    quality_row: Option<u32>,
     /// The latest model versions that stay on disk. Lowering any retention deletes files for good
     #[arg(long, value_name = "COUNT")]
     retained_models: Option<u64>,
@@ -96,6 +99,7 @@ impl NewValues {
             max_device_listings: self.max_device_listings,
             max_device_failures: self.max_device_failures,
             assigned_rows: self.assigned_rows,
+            quality_row: self.quality_row,
             retained_models: self.retained_models,
             retained_hourly_models: self.retained_hourly_models,
             retained_daily_models: self.retained_daily_models,

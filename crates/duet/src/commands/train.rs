@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_config::files::write_json;
-use duet_model::{DEFAULT_MIN_ROUND_SIZE, Row, Rule, Settings};
+use duet_model::{DEFAULT_MIN_ROUND_SIZE, QualityTrend, Row, Rule, Settings};
 use duet_training::{
     CurvePoint, InjectedUpdate, PlaintextBackend, Plan, PlanOptions, RankingQuality, measure_ranking, measure_rmse,
     model_file, render_learning_curve, run_training,
@@ -53,6 +53,9 @@ pub struct Arguments {
     /// rejected_upload_count says whether the range check stopped it
     #[arg(long, value_name = "FILE")]
     inject_update: Option<PathBuf>,
+    /// Let the phones report the hit rate that `duet status` shows, and add its trend to the report
+    #[arg(long, conflicts_with = "noise_multiplier")]
+    quality_signal: bool,
 }
 
 #[derive(Serialize)]
@@ -77,12 +80,15 @@ struct Report<'a> {
     wall_seconds: f64,
     settings: &'a Settings,
     learning_curve: Vec<CurvePoint>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    quality_trend: Option<QualityTrend>,
 }
 
 struct TrainingResult {
     learning_curve: Vec<CurvePoint>,
     /// The last version without the changes that the guard has marked in it.
     rows: Vec<Row>,
+    quality_trend: QualityTrend,
     rejected_upload_count: u64,
 }
 
@@ -97,14 +103,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let read_update = || InjectedUpdate::parse(&fs::read_to_string(path)?, &plan);
         plan.injected_update = Some(read_update().with_context(|| format!("cannot inject {}", path.display()))?);
     }
+    if arguments.quality_signal {
+        ensure!(plan.settings.rule == Rule::Ranking, "--quality-signal needs --objective ranking");
+        plan = plan.with_quality_row();
+    }
     let plan = Arc::new(plan);
     let directory = &arguments.output_dir;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     print_plan(&plan);
     print_warnings(&plan);
 
-    let TrainingResult { learning_curve, rows, rejected_upload_count } = train_model(&plan, arguments.plaintext)?;
+    let TrainingResult { learning_curve, mut rows, quality_trend, rejected_upload_count } =
+        train_model(&plan, arguments.plaintext)?;
     let Plan { dataset, settings, schedule, seed, .. } = &*plan;
+    rows.truncate(dataset.track_ids.len());
     let epsilon = settings.noise.as_ref().map(|noise| noise.compute_epsilon(DELTA));
     let report = Report {
         format_version: 1,
@@ -126,6 +138,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         wall_seconds: started_at.elapsed().as_secs_f64(),
         settings,
         learning_curve,
+        quality_trend: arguments.quality_signal.then_some(quality_trend),
     };
     write_outputs(directory, &plan, &rows, &report)?;
     if plan.injected_update.is_some() {
@@ -134,6 +147,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if let Some(RankingQuality { ndcg_at_10, popularity_ndcg_at_10 }) = report.ranking {
         println!("NDCG@10 {ndcg_at_10:.4}, against {popularity_ndcg_at_10:.4} for the most popular tracks");
+    }
+    if let Some(trend) = &report.quality_trend {
+        println!("Hit rate {}", crate::status::describe_hit_rate(trend));
     }
     if let Some(epsilon) = epsilon {
         println!("Each listener has epsilon {epsilon:.2} at delta {DELTA:e}.");
@@ -171,6 +187,7 @@ fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<TrainingResult> {
         return Ok(TrainingResult {
             learning_curve: backend.run_plan(show_progress),
             rows: backend.compute_corrected_rows(),
+            quality_trend: QualityTrend::from_rounds(backend.get_quality_counts()),
             rejected_upload_count: backend.get_unlisted_counts().rejected_count,
         });
     }
@@ -179,6 +196,7 @@ fn train_model(plan: &Arc<Plan>, is_plaintext: bool) -> Result<TrainingResult> {
         Ok(TrainingResult {
             learning_curve: run_training(plan, &mut backend, show_progress).await?,
             rows: backend.download_corrected_rows().await?,
+            quality_trend: backend.get_quality_trend().await?,
             rejected_upload_count: backend.get_rejected_upload_count(),
         })
     })

@@ -2,15 +2,18 @@
 
 mod changes;
 mod page;
+mod quality;
 mod text;
 
 use duet_config::get_party_name;
 use duet_control::{EndpointState, WorkerShortage, WorkerState, WorkerStatus};
+use duet_model::QualityTrend;
 use duet_protocol::{Party, Version};
 use duet_server::api::{LedgerStatus, PeerSummary};
 use duet_server::{ClusterStatus, CoordinatorStatus};
 
 pub use self::changes::list_change_facts;
+pub use self::quality::describe_hit_rate;
 
 /// What an administrator reads about one operator.
 pub struct Summary {
@@ -20,6 +23,7 @@ pub struct Summary {
     /// The uploads in the open round, and the size at which it is sealed.
     round_progress: Option<(u32, u32)>,
     facts: Vec<(&'static str, String)>,
+    quality_trend: QualityTrend,
     tables: Vec<Table>,
 }
 
@@ -65,6 +69,7 @@ impl Summary {
             problem: ledger.map_or_else(|| Some(explain_missing_primary(status)), |ledger| ledger.refusal.clone()),
             round_progress: ledger.map(|ledger| (ledger.open_upload_count, ledger.round_size)),
             facts: ledger.into_iter().flat_map(list_facts).chain(loss_fact).chain(handshake_facts).collect(),
+            quality_trend: ledger.map(|ledger| ledger.quality_trend.clone()).unwrap_or_default(),
             tables: [coordinators].into_iter().chain(workers).collect(),
         }
     }
@@ -93,6 +98,7 @@ fn list_facts(ledger: &LedgerStatus) -> Vec<(&'static str, String)> {
         ("Open round", format!("{open_round}, with {open_upload_count} of {round_size} uploads")),
         ("Minimum round size", format!("{} uploads", ledger.min_round_size)),
         ("Rounds per epoch", describe_epoch(ledger.rounds_per_epoch, ledger.observed_rounds_per_epoch)),
+        ("Hit rate", quality::describe_quality(ledger)),
         ("Throughput", format!("{:.1} uploads/s", ledger.uploads_per_second)),
         ("Awaiting evaluation", format!("{} uploads", progress.backlog_upload_count)),
         ("Lacking copies", format!("{} files", progress.underreplicated_blob_count)),

@@ -3,6 +3,7 @@
 use maud::{DOCTYPE, PreEscaped, html};
 
 use super::Summary;
+use super::quality::render_plot;
 
 const REFRESH_SECONDS: u32 = 2;
 
@@ -30,6 +31,7 @@ impl Summary {
                     dl {
                         @for (name, value) in &self.facts { div { dt { (name) } dd { (value) } } }
                     }
+                    (render_plot(&self.quality_trend))
                     @for table in &self.tables {
                         section {
                             table {

@@ -55,6 +55,7 @@ impl ClusterBackend {
             learning: plan.settings.clone(),
             ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
         };
+        parameters.options.quality_row = plan.get_quality_row();
         parameters.set_default_sections();
         let hash_rows = |rows| {
             let rows: &[Row] = rows;
@@ -112,6 +113,11 @@ impl ClusterBackend {
     /// Returns the latest version without the changes that the guard has marked in it.
     pub async fn download_corrected_rows(&self) -> Result<Vec<Row>> {
         self.leader.download_corrected_model(self.version).await
+    }
+
+    /// Returns the hit rate that the phones have reported.
+    pub async fn get_quality_trend(&self) -> Result<duet_model::QualityTrend> {
+        Ok(self.leader.get_ledger_status().await?.quality_trend)
     }
 
     /// Returns the number of injected uploads that the range check has rejected.

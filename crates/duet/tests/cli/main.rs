@@ -20,6 +20,7 @@ mod old_ledgers;
 mod ownership;
 mod parameters;
 mod plan;
+mod quality;
 mod ranking;
 mod record_pages;
 mod retention;

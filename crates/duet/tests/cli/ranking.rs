@@ -58,6 +58,19 @@ async fn a_cluster_equals_plaintext_from_random_rows_and_from_imported_ones() {
 }
 
 #[tokio::test]
+async fn a_cluster_equals_plaintext_with_the_quality_signal() {
+    let directory = write_ratings();
+    let directory = directory.path();
+    let options = "--epochs 2 --round-size 16 --seed 3 --quality-signal";
+    let rows = train_rows(directory, "private", options).await;
+    assert!(rows == train_rows(directory, "plaintext", &format!("{options} --plaintext")).await);
+    let [private, plaintext] =
+        ["private", "plaintext"].map(|name| read_json::<Value>(&directory.join(name).join("report.json")).unwrap());
+    assert_eq!(private["quality_trend"], plaintext["quality_trend"]);
+    assert!(private["quality_trend"][0]["report_count"] == 180 && private["track_count"] == rows.len(), "{private}");
+}
+
+#[tokio::test]
 async fn recommend_prints_the_lists_that_the_report_has_scored() {
     let directory = write_ratings();
     let directory = directory.path();

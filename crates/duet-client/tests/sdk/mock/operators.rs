@@ -186,6 +186,7 @@ impl Operators {
             gram_hash: None,
             losses: Vec::new(),
             catalog: None,
+            quality: None,
         };
         let header = self.sign_header(Digest::default(), record.compute_hash());
         self.versions.push((SignedVersion { record, header }, self.next_rows.clone()));

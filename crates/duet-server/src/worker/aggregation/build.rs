@@ -81,7 +81,7 @@ impl Builder {
             let _slot = self.bulk_slots.acquire().await?;
             let generate = move |updater: &ShardUpdater| updater.generate_shard(index);
             let blob = self.compute.run_with(&self.updater, Priority::Publication, generate).await;
-            let build = ShardBuild { version, index, base: None, blobs: vec![blob.0], gram_sums: None };
+            let build = ShardBuild { version, index, base: None, blobs: vec![blob.0], gram_sums: None, quality: None };
             return self.store_build(build, Verification::Checksum, vec![blob]).await;
         };
         ensure!(
@@ -230,18 +230,18 @@ impl Builder {
     async fn finish_build(
         &self,
         (round, index, base): (Round, u32, BaseShard),
-        (ComputedShard { blobs, gram_sums, is_correct }, delta): (ComputedShard, Option<Payload>),
+        (ComputedShard { blobs, gram_sums, quality, is_correct }, delta): (ComputedShard, Option<Payload>),
         verification: Verification,
     ) -> Result<Option<ShardBuild>> {
         let (version, ids) = (round.get_output_version(), blobs.iter().map(|(id, _)| *id).collect());
-        let build = ShardBuild { version, index, base: Some(base), blobs: ids, gram_sums: None };
+        let build = ShardBuild { version, index, base: Some(base), blobs: ids, gram_sums: None, quality: None };
         if !is_correct {
             // A build without copies is repeated on another worker, and the publication then proves this one wrong.
             tracing::error!(%version, index, "a built shard is not its base plus the verified changes");
             self.report_build(build, verification);
             return Ok(None);
         }
-        let build = ShardBuild { gram_sums, ..build };
+        let build = ShardBuild { gram_sums, quality, ..build };
         match delta {
             Some(delta) => self.store_sparse_build(build.clone(), verification, (round, base), blobs, delta).await?,
             None => self.store_build(build.clone(), verification, blobs).await?,

@@ -28,7 +28,7 @@ struct PartialShard {
 pub(super) async fn grow_shard(
     updater: &Arc<ShardUpdater>,
     compute: &Compute,
-    (round, index, BaseShard { rule, assigned_row_count, .. }): (Round, u32, BaseShard),
+    (round, index, BaseShard { rule, assignment, .. }): (Round, u32, BaseShard),
     inputs: &GrowthInputs,
 ) -> Result<ComputedShard> {
     let (geometry, mut shard) = (inputs.geometry, PartialShard::default());
@@ -54,7 +54,7 @@ pub(super) async fn grow_shard(
         rows.resize(row_count, zero_row);
         let new_rows = geometry.get_shard_rows(index).skip(serving_rows.len()).map(|row_index| {
             let mut row = ServingRow::new(&zero_row, WidthHistory::decode([0; 3]).encode());
-            row.set_status(TrackStatus::Active.update_assignment(row_index < assigned_row_count) as u8);
+            row.set_status(TrackStatus::Active.update_assignment(row_index, assignment) as u8);
             row
         });
         serving_rows.extend(new_rows);
@@ -63,7 +63,7 @@ pub(super) async fn grow_shard(
         let gram_sums = (rule == Rule::Ranking).then(sum_gram);
         let trailer = guard_state.map(|state| state.encode()).unwrap_or_default();
         let blobs = encode_blobs((round.get_output_version(), index), rows, (serving_rows, trailer), &next_reversal);
-        ComputedShard { blobs, gram_sums, is_correct: !has_memory_error }
+        ComputedShard { blobs, gram_sums, quality: None, is_correct: !has_memory_error }
     };
     Ok(compute.run_with(updater, Priority::Publication, finish).await)
 }

@@ -8,7 +8,9 @@ use duet_control::BaseShard;
 use duet_control::aggregation::{ShardVerifier, WidthHistory};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
-use duet_model::{Findings, GramSums, Guard, GuardOptions, GuardState, Rule, Settings, TrackStatus};
+use duet_model::{
+    Findings, GramSums, Guard, GuardOptions, GuardState, QualityCounts, RowAssignment, Rule, Settings, TrackStatus,
+};
 use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 
 use super::fingerprint::Fingerprint;
@@ -32,7 +34,7 @@ pub(super) struct ShardInputs {
     guard: Option<Guard>,
     allows_4_bits: bool,
     first_row: u32,
-    assigned_row_count: u32,
+    assignment: RowAssignment,
     base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
 }
@@ -48,6 +50,7 @@ pub(super) struct ShardHistory {
 pub(super) struct ComputedShard {
     pub(super) blobs: Vec<(BlobId, Payload)>,
     pub(super) gram_sums: Option<Arc<GramSums>>,
+    pub(super) quality: Option<QualityCounts>,
     /// Whether the shard has the fingerprint of its base plus its changes, as it does without a memory error.
     pub(super) is_correct: bool,
 }
@@ -120,7 +123,7 @@ impl ShardUpdater {
             // A round without uploads says nothing about the next ones.
             allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(rule, catalog_rows),
             first_row: range.start,
-            assigned_row_count: base.assigned_row_count,
+            assignment: base.assignment,
             base_bytes: bytes,
             updates: Vec::new(),
         };
@@ -141,19 +144,21 @@ impl ShardUpdater {
         history: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> Result<ComputedShard> {
-        let (blobs, expected) = self.apply_changes(index, inputs, history, verifier);
+        let (blobs, expected, quality) = self.apply_changes(index, inputs, history, verifier);
         let gram_sums = (rule == Rule::Ranking).then(|| self.sum_gram(index, &blobs[1].1)).transpose()?;
-        Ok(ComputedShard { is_correct: Fingerprint::from_bytes(&blobs[0].1) == expected, blobs, gram_sums })
+        let quality = quality.filter(|_| rule == Rule::Ranking);
+        Ok(ComputedShard { is_correct: Fingerprint::from_bytes(&blobs[0].1) == expected, blobs, gram_sums, quality })
     }
 
-    /// Returns the blobs of the new shard, and the fingerprint that the first must have. A round without uploads has no `verifier`.
+    /// Returns the blobs of the new shard, the fingerprint that the first must have, and the sum in the quality row. A round
+    /// without uploads has no `verifier`.
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, assigned_row_count, base_bytes, updates }: ShardInputs,
+        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, assignment, base_bytes, updates }: ShardInputs,
         ShardHistory { mut widths, mut statuses, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
-    ) -> (Vec<(BlobId, Payload)>, Fingerprint) {
+    ) -> (Vec<(BlobId, Payload)>, Fingerprint, Option<QualityCounts>) {
         let mut fingerprint = Fingerprint::from_bytes(&base_bytes);
         let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&base_bytes);
         drop(base_bytes);
@@ -173,8 +178,10 @@ impl ShardUpdater {
                 changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
             }
         }
-        let mut check =
-            guard.as_ref().map(|guard| guard.start_round(&mut guard_state, round.0, upload_count, rows.len()));
+        let mut check = guard.as_ref().map(|guard| {
+            let check = guard.start_round(&mut guard_state, round.0, upload_count, rows.len());
+            check.with_quality_row(assignment.quality_row, first_row..first_row + rows.len() as u32)
+        });
         let changes =
             verifier.into_iter().flat_map(ShardVerifier::list_changes).chain(std::iter::repeat([0; LANE_COUNT]));
         for ((offset, row), (change, history)) in (0..).zip(&mut rows).zip(changes.zip(&mut widths)) {
@@ -189,9 +196,9 @@ impl ShardUpdater {
         let mut serving_rows: Vec<_> =
             rows.iter().zip(widths).map(|(row, history)| ServingRow::new(row, history.encode())).collect();
         for ((row_index, row), status) in (first_row..).zip(&mut serving_rows).zip(statuses) {
-            row.set_status(status.update_assignment(row_index < assigned_row_count) as u8);
+            row.set_status(status.update_assignment(row_index, assignment) as u8);
         }
-        let (mut next_reversal, mut trailer) = (UpdatePart::default(), Vec::new());
+        let (mut next_reversal, mut trailer, mut quality) = (UpdatePart::default(), Vec::new(), None);
         if let Some(findings) = check.map(|check| check.finish()) {
             self.report_findings(&findings, first_row);
             next_reversal
@@ -200,10 +207,14 @@ impl ShardUpdater {
             for (offset, mark) in findings.marks {
                 serving_rows[offset as usize].set_mark(mark.encode());
             }
-            trailer = guard_state.encode();
+            (trailer, quality) = (guard_state.encode(), findings.quality);
         }
         self.faults.corrupt_bytes(MemoryRegion::Shard, bytemuck::cast_slice_mut(&mut rows));
-        (encode_blobs((round.get_output_version(), index), rows, (serving_rows, trailer), &next_reversal), fingerprint)
+        (
+            encode_blobs((round.get_output_version(), index), rows, (serving_rows, trailer), &next_reversal),
+            fingerprint,
+            quality,
+        )
     }
 
     /// Returns the part of the Gram matrix that the serving shard `index` contributes.

@@ -10,7 +10,7 @@ use duet_control::aggregation::{RowWidths, WidthHistory};
 use duet_control::{ModelLocations, RangeId};
 use duet_dpf::{FETCH_RANGE_ROWS, FetchEvaluator, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable, Width};
 use duet_ledger::BlobId;
-use duet_model::{CheckPeriod, GuardState, TrackStatus};
+use duet_model::{CheckPeriod, GuardState, RowAssignment, TrackStatus};
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, RwLock};
@@ -40,8 +40,8 @@ pub(super) struct Shard {
     /// The serving shard or, if the version has none, the exact shard from which it is derived.
     pub(super) source: BlobId,
     rows: Range<u32>,
-    /// In a version without serving shards, the rows from this index on are unassigned.
-    assigned_row_count: u32,
+    /// In a version without serving shards, this gives each row's status.
+    assignment: RowAssignment,
     /// The hash of the serving shard that was stored last.
     hash: Mutex<Digest>,
     /// The guard's state, which follows the rows in that shard. It is kept only so that the shard can be passed on.
@@ -68,7 +68,7 @@ impl Table {
         let create_shard = |(index, source)| Shard {
             source,
             rows: parameters.get_shard_rows(index),
-            assigned_row_count: parameters.options.assigned_rows.unwrap_or(u32::MAX),
+            assignment: parameters.get_first_assignment(),
             hash: Mutex::default(),
             trailer: Mutex::default(),
             checked_rows: Mutex::default(),
@@ -215,7 +215,7 @@ impl Shard {
         // No manifest has the hash of derived rows. The second derivation supplies one, so an error in either is found.
         let derive_row = |(row, index)| {
             let mut row = ServingRow::new(&bytemuck::pod_read_unaligned(row), [0; 3]);
-            row.set_status(TrackStatus::Active.update_assignment(index < self.assigned_row_count) as u8);
+            row.set_status(TrackStatus::Active.update_assignment(index, self.assignment) as u8);
             row
         };
         let derive_rows =

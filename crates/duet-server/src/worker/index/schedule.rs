@@ -58,6 +58,7 @@ mod tests {
                 gram_hash: None,
                 losses: Default::default(),
                 catalog: None,
+                quality: None,
             };
             latest.changes.change_count = change_count;
             let version = Version(index_version);

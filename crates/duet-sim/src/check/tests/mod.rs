@@ -82,6 +82,7 @@ fn publish_lists(evidence: &mut Evidence, lists: Vec<Vec<UploadId>>) {
             gram_hash: None,
             losses: Vec::new(),
             catalog: None,
+            quality: None,
             changes: Default::default(),
         };
         previous_hash = record.compute_hash();
