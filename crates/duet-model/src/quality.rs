@@ -14,7 +14,9 @@ const MAX_WINDOW_COUNT: u64 = 100;
 /// A window of this many reports has a standard error of at most 0.045.
 const MIN_WINDOW_REPORT_COUNT: u64 = 500;
 /// The standard errors of each window that a drop excludes.
-const DROP_MARGIN: f64 = 2.5;
+const DROP_MARGIN: f64 = 3.0;
+/// A drop also compares groups of windows, which show a small fall that lasts.
+const GROUP_SIZES: [usize; 3] = [1, 4, 16];
 
 /// The sum of the reports in one round.
 #[derive(
@@ -99,9 +101,17 @@ impl QualityTrend {
 
     /// Returns how far the latest hit rate is below the best earlier one, beyond what the noise of both explains.
     pub fn compute_drop(&self) -> f64 {
-        let Some((latest, earlier)) = self.windows.split_last() else { return 0.0 };
-        let upper_bound = latest.hit_rate + DROP_MARGIN * latest.standard_error;
-        let drops = earlier.iter().map(|window| window.hit_rate - DROP_MARGIN * window.standard_error - upper_bound);
+        let compute_bound = |group: &[QualityWindow], error_count: f64| {
+            let hit_rate: f64 = group.iter().map(|window| window.hit_rate).sum();
+            let variance: f64 = group.iter().map(|window| window.standard_error.powi(2)).sum();
+            (hit_rate + error_count * variance.sqrt()) / group.len() as f64
+        };
+        let drops = GROUP_SIZES.into_iter().filter_map(|latest_size| {
+            let (earlier, latest) = self.windows.split_at(self.windows.len().checked_sub(latest_size)?);
+            let groups = GROUP_SIZES.into_iter().flat_map(|size| earlier.rchunks_exact(size));
+            let best_bound = groups.map(|group| compute_bound(group, -DROP_MARGIN)).fold(0.0, f64::max);
+            Some(best_bound - compute_bound(latest, DROP_MARGIN))
+        });
         drops.fold(0.0, f64::max)
     }
 }
@@ -134,7 +144,7 @@ mod tests {
         for (seed, report_count) in (0..60).zip([30, 300, 4_000].into_iter().cycle()) {
             let trend = sample_trend(seed, report_count, std::iter::repeat_n(0.6, TREND_VERSION_COUNT));
             let mean = trend.windows.iter().map(|window| window.hit_rate).sum::<f64>() / trend.windows.len() as f64;
-            assert!((mean - 0.6).abs() < 0.015 && trend.compute_drop() < 0.05, "seed {seed}: {trend:?}");
+            assert!((mean - 0.6).abs() < 0.015 && trend.compute_drop() < 0.03, "seed {seed}: {trend:?}");
         }
     }
 
@@ -143,7 +153,8 @@ mod tests {
         let sample_step = |before, after| {
             sample_trend(1, 4_000, (0..1_000).map(|round| if round < 990 { before } else { after })).compute_drop()
         };
-        assert!((0.16..0.2).contains(&sample_step(0.7, 0.5)));
+        let drop = sample_step(0.7, 0.5);
+        assert!((drop - 0.2).abs() < 0.025, "{drop}");
         assert_eq!(sample_step(0.5, 0.7), 0.0);
     }
 

@@ -31,8 +31,8 @@ fn measure_rounds(plan: &Plan, backend: &mut PlaintextBackend, rounds: Range<u64
 fn the_hit_rate_rises_with_ndcg_and_drops_when_rows_are_damaged() {
     let plan = &create_plan(generate_likes(30_000), 500);
     let mut backend = PlaintextBackend::new(plan);
-    let (first_rate, first_ndcg) = measure_rounds(plan, &mut backend, 0..2);
-    backend.run_rounds(2..52);
+    let (first_rate, first_ndcg) = measure_rounds(plan, &mut backend, 0..1);
+    backend.run_rounds(1..52);
     let mut damaged = backend.clone();
     let (rate, ndcg) = measure_rounds(plan, &mut backend, 52..56);
     assert!((first_rate - CHANCE_HIT_RATE).abs() < 0.1, "{first_rate}");

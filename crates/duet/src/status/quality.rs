@@ -74,7 +74,7 @@ mod tests {
         assert_eq!(describe(&[]), "not reported yet");
         assert_eq!(describe(&[0.2]), "20.0% at version 1 (±1.0)");
         assert_eq!(describe(&[0.2, 0.6, 0.53]), "53.0% at version 3 (±1.0), from 20.0% at version 1");
-        assert_eq!(describe(&[0.2, 0.6, 0.51]), "51.0% at version 3 (±1.0), dropped from 60.0% at version 2");
+        assert_eq!(describe(&[0.2, 0.6, 0.5]), "50.0% at version 3 (±1.0), dropped from 60.0% at version 2");
     }
 
     #[test]
