@@ -97,6 +97,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [At 200 rounds an epoch, biases alone predicted better](embedding-noise-in-predictions.md)
 - [The ranking rule](ranking-rule.md)
 - [The index](index.md)
+- [The quality signal](quality-signal.md)
 - [Rating files: read only what is stated](rating-files-read-only-what-is-stated.md)
 
 ## Privacy
