@@ -101,3 +101,13 @@ What remains:
 - Seeds and removals steer recommendations, as the owner of a catalog can anyway. A modified client can raise a seeded track's prior by lengthening its sums.
 
 The tests are in `crates/duet-model/tests/catalog.rs`. The differential-privacy bound holds for any rows, so that mode clips no seed.
+
+## The effect of a prior
+
+| Prior | A copy of the listener's best track: median rank, and share in the top 10 | Copies of 1% of the tracks: share of the top 10 |
+|---|---|---|
+| 256 | 11 and 48%; 162 and 2% | 2.5%; 0.4% |
+| The default | 2 and 96%; 4 and 79% | 5.3%; 7.3% |
+| The original's count | 2 and 94%; 3 and 87% | 2.0%; 7.3% |
+
+Each cell has the Million Song Dataset and then goodbooks-10k, for 300 listeners and the [models of the ranking rule](../docs/reference/ranking.md#quality): `cargo run --release -p duet-training --example measure_seeds -- TRAIN MODEL_DIR 300`.

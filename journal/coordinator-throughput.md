@@ -111,3 +111,32 @@ Memory and disk level off. The leader's primary in the two runs:
 | Disk MB | 138 | 301 | 301 | 320 | 320 | 338 | 337 | 337 |
 
 In the 1,000 rounds, no sample of another coordinator exceeded 284 MB of memory.
+
+## 100,000 slow phones, in 0.2.0
+
+[`scenarios/long/slow-phones.toml`](../scenarios/long/slow-phones.toml) starts 3,400 sessions a second on 8 workers of
+each operator. A phone sends 142 KB at 1 Mbit/s and waits 29 s between its fetch and its upload. The fast phones are the
+same scenario with 4 rounds, and without `training_seconds` and `uplink_kbit_per_second`. Both runs passed every check.
+
+```sh
+duet simulate scenarios/long/slow-phones.toml --output-dir results --data-dir /dev/shm/duet
+```
+
+| | Slow phones | Fast phones |
+|---|---|---|
+| Most sessions between their fetch and their ack | **103,862** | 6,744 |
+| Peak memory of the largest worker | **633 MiB** | 565 MiB |
+| Uploads a second, from the first seal to the fifth or fourth | 2,810 | 3,480 |
+| Updates for each second of the servers' CPU | 123 | 149 |
+| Upload p99, sending included | 4.2 s | 2.7 s |
+| Fetch p99, from the scheduled arrival | 10.7 s | 3.6 s |
+| Refused upload attempts | 73 of 200,073 | 0 of 80,000 |
+
+The workers of these runs kept nothing for a phone between its fetch and its upload. A worker of 0.3.0 or later also
+[caches each fetch's tree](../docs/reference/protocol.md#omitting-the-shared-levels), in at most 512 MiB, and a phone whose tree was dropped sends it again. The test has these limits:
+
+- The phones and the servers together saturate the machine, which is why the catalog has only 2,048 rows and a phone 5
+  to 20 ratings. The slow phones' fetches fell up to 12 s behind their arrivals, and rounds filled at 2,600 to 4,300
+  uploads a second.
+- The phones share idle connections. Real phones that keep theirs open need 7 leader workers for each 100,000, at 16,384
+  connections a worker, and 34 KB for each connection ([journal/transport.md](transport.md)).

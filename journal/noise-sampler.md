@@ -56,3 +56,17 @@ them, but would add a second error term for multipliers at which nothing is lear
 
 The new sampler gives other noise for the same seed. If an operator released a round's total before an upgrade and again after it, the
 other operator could average the two draws. The changelog therefore asks for no round to be in publication during the upgrade.
+
+## The error of the table
+
+The table is not exactly the discrete Gaussian. It ends at 13 standard deviations plus the bound on an update, or
+later, and every probability is rounded up slightly, at the expense of the value 0. So:
+
+- A sample's statistical distance from the discrete Gaussian, plus the probability that an update shifts it out of the
+  table's range, is at most 2^-105.
+- No value in that range is less likely than it should be by more than the fraction 2^-88.
+
+A device changes at most `n = 300 * 66 * max_session_count` noisy lanes, and the noise of all other lanes is the same with
+and without its ratings. A guarantee of `(epsilon, delta)` for exact noise therefore becomes
+`(epsilon + n * 2^-88, delta + n * 2^-105)`. The reported epsilon includes both terms. For 10 sessions they are 6.4e-22
+and 4.9e-27. The bound on `rho` above is that of exact noise.

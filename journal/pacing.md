@@ -87,3 +87,19 @@ cores, which were swapped for the second run. Every phone that was not acked was
 |---|---|---|
 | 65 | 30.9 | 46.2 |
 | 280 | 30.5 | 46.2 |
+
+## A simulated week, in 0.3.0
+
+`cargo run --release -p duet-sim --example pacing` simulates a week with the workers' and the phones' own pacing code, and measures the last
+three days. A phone that is due waits for its charger, for 2 hours on average at 02:00 and for 8 at 14:00. At 03:00 every waiting phone
+wakes within a minute. A phone stays on its charger for an hour on average. Rounds have 200,000 uploads, and the servers' capacity is unlimited.
+
+| | `round_interval_ms = 0` | `round_interval_ms = 432000` |
+|---|---|---|
+| Rounds a day | 244 | 197 |
+| Shortest time to fill a round | 3 s | 429 s |
+| Median | 293 s | 432 s |
+| 95th percentile | 600 s | 483 s |
+| Longest | 2,818 s | 494 s |
+| Most sessions started in one second | 57,121 | 20,372 |
+| Deferrals for each session | 0 | 0.97 |

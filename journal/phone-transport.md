@@ -47,3 +47,25 @@ connection is alive. The phone gives up after a silence of 4.5 s, plus three tim
 In the last 1.5 s of that limit it asks another worker for service discovery. Until one answers, the link may be the cause, and the limit is four times as long.
 Otherwise it opens a second connection during a request only to ask another worker whether this one is cordoned: if the worker is slow to answer a ping, or answers pings but has not advanced the request for 10 s.
 Neither counts if the ping or its pong was queued behind other bytes. Service discovery also asks another worker after a third of `connect_timeout` without a TCP connection, or twice that long after the last packet of the handshakes.
+
+## Bad links, in 0.3.0
+
+`.ci/checks/phones` runs one phone with the SDK's defaults against both operators at 2,000,000 rows, through HAProxy. The link between
+two network namespaces moves IP packets, so TCP meets its queue, delay and loss. The bytes are all that the phone's interface sent, with
+IP headers and retransmissions. The two requests are 203,434 bytes with their HTTP heads. The figures are from a development build on a shared AMD EPYC machine. The shorter TLS records of 0.4.0 add about 1,200 bytes, and the range check of 0.5.0 about 10,000.
+
+| Case | Runs | Result | Connections | Most bytes | Time |
+|---|---|---|---|---|---|
+| Fast link, upload delay fixed at 1.5 s | 1 | acked | 1 | 213,000 | 2.7 s |
+| The same with a 400 ms round trip | 1 | acked | 1 | 214,000 | 8.0 s |
+| Fast link, first address dead | 1 | acked | 1 | 213,000 | 2.4 s |
+| Fast link, connection silently dropped during the upload | 1 | acked | 3 | 386,000 | 7.4 s |
+| 64 kbit/s up, 300 ms round trip, 0 to 2% loss, a queue of 32 KiB to 1 MiB | 10 | acked | 1 | 222,000 | 32 to 35 s |
+| The same with a queue of 16 KiB and 1 to 2% loss | 2 | acked | 1 | 246,000 | 32 to 34 s |
+| One call during `duet pause` | 1 | refused | 29 | 110,000 | 120 s |
+| One call after a reinstall in the same round | 1 | refused | 1 | 224,000 | 116 s |
+| The same if that round is sealed after 20 s | 1 | acked | 1 | 217,000 | 25 s |
+
+A session thus takes about 13 round trips: two handshakes, service discovery, and TCP's slow start for the fetch, its response and the
+upload. The query for its [last listing](../docs/reference/protocol.md#earlier-uploads), which is later than these figures, adds one. The check runs three of the slow links, and ends the refused calls after 15 s. A wrong clock, an outdated deployment file and a captive
+portal each ended a call with their own error within 1.3 s.

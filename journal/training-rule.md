@@ -104,3 +104,16 @@ taste affect what is played, as the real sets do.
 
 On one AMD EPYC core, at best of repeated runs, training on 300 rows takes 0.9 ms and generating 2,000,000
 initial rows takes 0.17 s.
+
+## The rating rule at 200 rounds an epoch, in 0.5.0
+
+Small rounds cost quality, because phones withhold more; [privacy.md](../docs/design/privacy.md#measurements) has the figures. With about 200 rounds an epoch, the small sets predict worse than
+biases that are trained centrally on all ratings, which the [ranking rule](../docs/reference/ranking.md#quality) does not. Each figure is from one seed.
+
+| Data set | `--round-size` | Test RMSE | Biases alone |
+|---|---|---|---|
+| goodbooks-10k | 268 | 0.825 | 0.852 |
+| Million Song Dataset, 10,000 songs | 545 | 0.752 | 0.757 |
+| Amazon Digital Music | 28 | 0.899 | 0.897 |
+| Last.fm 2K | 10 | 0.8154 | 0.8152 |
+| MovieLens 100K | 5 | 0.9665 | 0.9414 |
