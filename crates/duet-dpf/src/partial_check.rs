@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::check::{ChallengePoint, ProofTerms};
 use crate::memory_checksum::sum_serialized;
+use crate::prg::{Nonce, Seed, context, derive_key};
 use crate::range::{Comparison, ComparisonInputs, Projections};
 use crate::update::KeySecrets;
 use crate::{Backend, Catalog, CheckState, Error, Party, RangeChallenge};
@@ -36,6 +37,7 @@ pub(crate) struct RangeTerms {
 /// What the secret share of one key adds to both checks. It depends on no leaf, so the workers that evaluate the key need only its root.
 pub struct KeyTerms {
     challenge_id: [u8; 16],
+    key_id: [u8; 16],
     terms: (ProofTerms, ComparisonInputs),
     /// Of `terms`, when they were computed.
     checksum: u64,
@@ -65,8 +67,14 @@ impl KeyTerms {
         range: &RangeChallenge,
     ) -> Self {
         let terms = (point.evaluate_proof(backend, secrets), ComparisonInputs::new(range, secrets));
-        Self { challenge_id: point.derive_id(range), checksum: sum_serialized(&terms), terms }
+        let key_id = derive_key_id(secrets.leaf_nonce, secrets.root);
+        Self { challenge_id: point.derive_id(range), key_id, checksum: sum_serialized(&terms), terms }
     }
+}
+
+/// Identifies one party's key.
+pub(crate) fn derive_key_id(leaf_nonce: &Nonce, root: &Seed) -> [u8; 16] {
+    derive_key(context::CHECK_ID, &[*leaf_nonce, *root].concat())
 }
 
 impl fmt::Debug for KeyTerms {
@@ -96,7 +104,7 @@ impl CheckState {
     /// Combines the `parts` of one key, in any order, with its `key_terms`. The result does not depend on how the catalog was divided.
     ///
     /// # Errors
-    /// [`Error::MismatchedParts`] unless `parts` cover every row once, for the same key and the same challenges.
+    /// [`Error::MismatchedParts`] unless `parts` cover every row once, for the key and the challenges of `key_terms`.
     /// [`Error::DamagedMemory`] if one has changed since it was computed. Neither says anything about the upload.
     pub fn combine(key_terms: &KeyTerms, parts: &[PartialCheck]) -> Result<Self, Error> {
         let state = sum_terms(key_terms, Vec::from_iter(parts.iter().map(|part| &part.terms)));
@@ -112,7 +120,7 @@ impl CheckState {
 fn sum_terms(key_terms: &KeyTerms, mut parts: Vec<&RangeTerms>) -> Option<CheckState> {
     parts.sort_by_key(|part| part.rows.start);
     let (first, others) = parts.split_first()?;
-    if (first.rows.start, first.challenge_id) != (0, key_terms.challenge_id) {
+    if (first.rows.start, first.challenge_id, first.key_id) != (0, key_terms.challenge_id, key_terms.key_id) {
         return None;
     }
     let get_check = |part: &RangeTerms| (part.challenge_id, part.key_id, part.catalog_row_count);

@@ -12,9 +12,9 @@ use crate::kernels::{
     PackKeys, RangeSums,
 };
 use crate::memory_checksum::sum_words;
-use crate::partial_check::RangeTerms;
+use crate::partial_check::{RangeTerms, derive_key_id};
 use crate::pool::Pool;
-use crate::prg::{Block, context, derive_key};
+use crate::prg::Block;
 use crate::range::{BucketSums, Projections};
 use crate::{Backend, Challenge, Error, PartialCheck, RangeChallenge, Sign};
 
@@ -119,7 +119,7 @@ impl Batch<'_> {
                 rows,
                 catalog_row_count: challenge.get_row_count() as u32,
                 challenge_id: sparsity.point.derive_id(challenge),
-                key_id: derive_key(context::CHECK_ID, &[*key.get_leaf_nonce(), *key.get_root()].concat()),
+                key_id: derive_key_id(key.get_leaf_nonce(), key.get_root()),
                 leaf_sum: sparsity.fold_leaf_sums(leaf_sums),
                 projections: sums.as_ref().map(|sums| Projections::new(challenge, sums, is_first)).unwrap_or_default(),
             });

@@ -120,8 +120,10 @@ fn incomplete_foreign_or_damaged_parts_do_not_combine() {
     let cases =
         [(1, Party::Leader, 0, 0), (0, Party::Helper, 0, 0), (0, Party::Leader, 1, 0), (0, Party::Leader, 0, 1)];
     for (upload, party, verify_key, secret) in cases {
-        let parts = [&parts[..2], &check_ranges(upload, party, verify_key, secret)[2..]].concat();
-        assert_eq!(CheckState::combine(&terms, &parts).err(), Some(Error::MismatchedParts));
+        let foreign_parts = check_ranges(upload, party, verify_key, secret);
+        for parts in [[&parts[..2], &foreign_parts[2..]].concat(), foreign_parts] {
+            assert_eq!(CheckState::combine(&terms, &parts).err(), Some(Error::MismatchedParts));
+        }
     }
     for _ in 0..500 {
         let mut bytes = borsh::to_vec(&parts).unwrap();
