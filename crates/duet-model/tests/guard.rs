@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, CheckPeriod, DIMENSION, Findings, Guard, GuardOptions, GuardState,
-    LANE_COUNT, Mark, NoiseSettings, Row, Rule, Settings,
+    LANE_COUNT, Mark, NoiseSettings, Row, Rule, Settings, UploadLimits,
 };
 use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
@@ -249,6 +249,40 @@ fn a_spike_is_reported_and_kept() {
     assert_eq!(Model::create_steady().list_alerts(&[create_sum(300, 0, 0), create_sum(10, 0, 1), ZERO]), [0]);
 }
 
+/// Every row has about 9 contributions in a large round, the rate at which two rounds most often resemble a surge and its end.
+#[test]
+fn steady_traffic_is_not_reported_in_the_first_large_round() {
+    let rng = &mut ChaCha12Rng::seed_from_u64(1);
+    let mut draw_count = |mean: f64| {
+        let products = std::iter::successors(Some(1.0), |product| Some(product * rng.random::<f64>())).skip(1);
+        products.take_while(|product| *product > (-mean).exp()).count() as i32
+    };
+    for upload_counts in [[0, 200_000, 200_000, 200_000], [4_000, 200_000, 200_000, 200_000]] {
+        let settings = Settings { rule: Rule::Ranking, ..Settings::default() };
+        let mut model = Model::with_options(&settings, LARGE_CATALOG, 0, 100_000);
+        for upload_count in upload_counts {
+            let mean = 9.0 * f64::from(upload_count) / 200_000.0;
+            model.run_round(
+                upload_count,
+                &Vec::from_iter(model.rows.iter().map(|_| create_sum(draw_count(mean), 1, 1))),
+            );
+            assert_eq!(model.findings, Findings::default(), "upload_counts={upload_counts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_surge_is_reported_from_17_contributions_and_in_the_first_three_rounds_from_31() {
+    for (quiet_round_count, min_count) in [(0, 31), (2, 31), (3, 17)] {
+        for count in [min_count - 1, min_count] {
+            let mut model = Model::new(&Settings::default(), 0, 1);
+            model.list_alerts(&vec![ZERO; quiet_round_count]);
+            let alerts = model.list_alerts(&[create_sum(count, 0, 0), ZERO]);
+            assert_eq!(alerts.len(), usize::from(count == min_count), "count={count}");
+        }
+    }
+}
+
 #[test]
 fn a_decaying_hit_and_regional_cohorts_are_kept() {
     for counts in [vec![800, 480, 288, 173, 104, 62], [700, 0, 0].repeat(4)] {
@@ -329,9 +363,9 @@ fn an_unconfirmed_surge_limits_the_rate_until_it_is_diluted() {
 fn a_state_of_format_version_2_keeps_its_histories_and_marks() {
     let mut model = Model::create_steady();
     model.list_failures(&[create_sum(300, 0, 0), GARBAGE]);
-    // The fields that both formats have follow an empty map, and the last one is a map with one mark.
+    // The fields that both formats have follow an empty map and a byte, and the last one is a map with one mark.
     let bytes = model.state.encode();
-    let (histories, marks) = bytes[5..].split_at(bytes.len() - 5 - 12);
+    let (histories, marks) = bytes[6..].split_at(bytes.len() - 6 - 12);
     let terms = borsh::to_vec(&(2_u8, Some(FIRST_ROUND), vec![[1_u8; 4]])).unwrap();
     let suspects = borsh::to_vec(&BTreeMap::from([(0_u32, (FIRST_ROUND, ZERO, ZERO, 300_u64))])).unwrap();
     let old_bytes = [&terms, histories, &suspects, marks].concat();
@@ -391,6 +425,24 @@ proptest! {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1),
         ..ProptestConfig::default()
     })]
+
+    /// Equal rows have the largest sum.
+    #[test]
+    fn no_sum_of_rows_within_the_limits_is_reversed(
+        mut row in prop::array::uniform::<_, LANE_COUNT>(-300..300),
+        (count, other_count) in (0..3_000_000_u32, 0..100_000_u32),
+        (count_shift, unit_exponent) in (0..22_u32, 0..=6_u32),
+        rule in prop::sample::select(&[Rule::BuiltIn, Rule::Ranking]),
+        rounds_per_epoch in prop::sample::select(&[1, 200]),
+    ) {
+        let settings = Settings { rule, unit: 1_u32 << unit_exponent, rounds_per_epoch, ..Settings::default() };
+        // Both rules set the activity lane in each row that they send.
+        row[ACTIVITY_LANE] = 1;
+        UploadLimits::from_settings(&settings).unwrap().clip_row(&mut row);
+        let (mut model, count) = (Model::with_options(&settings, LARGE_CATALOG, 0, 1), count >> count_shift);
+        model.run_round(count + other_count, &[row.map(|lane| lane * count as i32)]);
+        prop_assert_eq!((model.findings.reversals, model.findings.suspects), Default::default());
+    }
 
     #[test]
     fn any_division_into_shards_reverses_the_same_rows_to_earlier_values(

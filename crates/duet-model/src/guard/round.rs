@@ -96,7 +96,7 @@ impl Guard {
         upload_count: u32,
         row_count: usize,
     ) -> RoundCheck<'a> {
-        state.traffic.start_round(upload_count.into(), row_count);
+        state.traffic.start_round(upload_count.into(), row_count, &mut state.history_length);
         if upload_count > 0 {
             if state.period_round_count >= self.rounds_per_epoch {
                 state.rater_histories.iter_mut().for_each(|history| history.start_period(self.rounds_per_epoch));
@@ -212,8 +212,10 @@ impl RoundCheck<'_> {
                 let first_count = sum[COUNT_LANE].max(0).cast_unsigned().min(contribution_count);
                 let active_rater_count = history.count_raters(base).min(history.count_recent_contributions());
                 history.record_sum(contribution_count, first_count, rounds_per_epoch);
-                let traffic = &mut self.state.traffic;
-                if let Some(round) = traffic.record_count(index, self.round, active_rater_count, contribution_count) {
+                let (traffic, length) = (&mut self.state.traffic, self.state.history_length);
+                if let Some(round) =
+                    traffic.record_count(index, self.round, active_rater_count, contribution_count, length)
+                {
                     self.findings.suspects.entry(round).or_default().push(index);
                 }
                 row = std::array::from_fn(|lane| base[lane].wrapping_add(sum[lane]));

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::checked_rows::{CheckPeriod, CheckedRows};
 use super::raters::RaterHistory;
 use super::splice::Splice;
-use super::traffic::Traffic;
+use super::traffic::{HistoryLength, Traffic};
 use super::volume::Volume;
 use crate::{Mark, Row};
 
@@ -22,6 +22,7 @@ const FORMAT_VERSION_1: u8 = 1;
 pub struct GuardState {
     /// It is stored first, so that [`Self::decode_checked_rows`] reads no other field.
     pub(super) checked_rows: CheckedRows,
+    pub(super) history_length: HistoryLength,
     pub(super) traffic: Traffic,
     /// The history of each row. It is empty in the differential-privacy mode, which counts no contributions.
     pub(super) rater_histories: Vec<RaterHistory>,
@@ -68,7 +69,8 @@ impl GuardState {
             [FORMAT_VERSION_2, fields @ ..] => {
                 let GuardStateV2 { traffic, rater_histories, period_round_count, reversal_marks, .. } =
                     borsh::from_slice(fields)?;
-                Ok(Self { traffic, rater_histories, period_round_count, reversal_marks, ..Self::default() })
+                let (checked_rows, history_length) = (CheckedRows::default(), HistoryLength::FULL);
+                Ok(Self { checked_rows, history_length, traffic, rater_histories, period_round_count, reversal_marks })
             }
             [FORMAT_VERSION_1, fields @ ..] => {
                 let GuardStateV1 { volumes, marks, .. } = borsh::from_slice(fields)?;
@@ -105,6 +107,7 @@ impl GuardState {
             let rows = rows.iter().filter_map(|&index| splice.map_index(index));
             self.checked_rows.0.entry(period).or_default().extend(rows);
         }
+        self.history_length = self.history_length.max(source.history_length);
         self.traffic.append_rows(&source.traffic, &splice);
         splice.append_values(&mut self.rater_histories, &source.rater_histories);
         self.period_round_count = self.period_round_count.max(source.period_round_count);

@@ -15,6 +15,17 @@ use crate::ConfirmedRate;
 const DILUTION_FACTOR: u64 = 16;
 /// A restored row's mark replaces the phones' measurements for this many epochs.
 const RESTORE_EPOCH_COUNT: u64 = 2;
+/// After this many similar rounds, a row's recent volume is rarely low by chance (`journal/bugs/first-rounds-were-suspect.md`).
+const HISTORY_ROUND_COUNT: u8 = 3;
+
+/// The number of consecutive tested rounds, up to the latest, since one was over twice as large as its predecessor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct HistoryLength(u8);
+
+impl HistoryLength {
+    /// A surge in the preceding round then had a whole history.
+    pub const FULL: Self = Self(HISTORY_ROUND_COUNT + 2);
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Traffic {
@@ -65,9 +76,12 @@ impl Traffic {
         splice.append_entries(&mut self.restore_rounds, &source.restore_rounds);
     }
 
-    pub fn start_round(&mut self, upload_count: u64, row_count: usize) {
+    pub fn start_round(&mut self, upload_count: u64, row_count: usize, history: &mut HistoryLength) {
         self.peaks.resize(row_count, Volume::default());
         if upload_count > 0 {
+            let has_round_grown = RoundSize::new(upload_count / 2) > self.round_size;
+            *history =
+                HistoryLength(if has_round_grown { 1 } else { history.0.saturating_add(1) }).min(HistoryLength::FULL);
             self.has_round_shrunk = RoundSize::new(4 * upload_count) < self.round_size;
             self.round_size = RoundSize::new(upload_count);
         }
@@ -79,8 +93,15 @@ impl Traffic {
     }
 
     /// Records that the row `index`, which had `rater_count` active raters, has `contribution_count` contributions in
-    /// `round`. Returns the round of the row's preceding surge if they do not confirm it.
-    pub fn record_count(&mut self, index: u32, round: u64, rater_count: u32, contribution_count: u32) -> Option<u64> {
+    /// `round`. Returns the round of the row's preceding surge if it is suspect.
+    pub fn record_count(
+        &mut self,
+        index: u32,
+        round: u64,
+        rater_count: u32,
+        contribution_count: u32,
+        history: HistoryLength,
+    ) -> Option<u64> {
         let contribution_count = u64::from(contribution_count);
         let round_size = self.round_size;
         let (volume, peak) = (round_size.measure_volume(contribution_count), self.peaks[index as usize]);
@@ -112,7 +133,12 @@ impl Traffic {
                 self.discounts.remove(&index);
             }
         }
-        unconfirmed_surge.map(|earlier| earlier.round)
+        // With a short history, an ordinary row has a surge and falls back by chance. Its mark stays, which costs only noise.
+        let is_suspect = |earlier: &Surge| {
+            history == HistoryLength::FULL
+                || round_size.min(earlier.round_size).is_far_above_sample(earlier.volume, volume)
+        };
+        unconfirmed_surge.filter(is_suspect).map(|earlier| earlier.round)
     }
 
     /// A restored value may hold the row's surges, so they still limit its rate.

@@ -18,6 +18,8 @@ const ROOT_SCALE: u64 = 16;
 const FULL_VOLUME: u32 = u16::MAX as u32;
 /// The margin of [`RoundSize::is_surge`], which is 6 standard deviations of a Poisson count.
 const SURGE_MARGIN: u64 = 3 * ROOT_SCALE;
+/// The margin of [`RoundSize::is_far_above_sample`], which is over 6 standard deviations of the difference of two such counts.
+const SAMPLE_MARGIN: u64 = 9 * ROOT_SCALE / 2;
 
 impl Volume {
     /// Returns the volume of a row to which `contribution_count` of `upload_count` uploads contribute.
@@ -53,8 +55,17 @@ impl RoundSize {
     /// Returns whether, in a round of this size, the root of the count at `volume` is [`SURGE_MARGIN`] above the root of 1
     /// plus 5/4 of the count at `reference`. Roots are those of [`compute_root`].
     pub fn is_surge(self, volume: Volume, reference: Volume) -> bool {
+        self.exceeds_margin(volume, reference, SURGE_MARGIN)
+    }
+
+    /// Like [`Self::is_surge`], for a `sample` that is the volume of one round, and may be low by chance.
+    pub fn is_far_above_sample(self, volume: Volume, sample: Volume) -> bool {
+        self.exceeds_margin(volume, sample, SAMPLE_MARGIN)
+    }
+
+    fn exceeds_margin(self, volume: Volume, reference: Volume, margin: u64) -> bool {
         let (root, reference_root) = (self.convert_to_root(volume), self.convert_to_root(reference));
-        root.saturating_sub(SURGE_MARGIN).pow(2) > reference_root.pow(2) * 5 / 4 + ROOT_SCALE.pow(2)
+        root.saturating_sub(margin).pow(2) > reference_root.pow(2) * 5 / 4 + ROOT_SCALE.pow(2)
     }
 
     fn convert_to_root(self, volume: Volume) -> u64 {
