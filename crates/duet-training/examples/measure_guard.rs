@@ -23,7 +23,7 @@ const fn scale_limits(embedding: f64, bias: f64, count: f64, activity: f64) -> H
 }
 
 /// Each kind of upload, and its number of rows. The multiples are about the largest that the check usually admits.
-const UPLOADS: [(&str, HostileValues, usize); 11] = [
+const UPLOADS: [(&str, HostileValues, usize); 12] = [
     ("random", HostileValues::Random, 300),
     ("128 units", HostileValues::Large(128.0), 300),
     ("negative counts", HostileValues::NegativeCounts, 300),
@@ -33,6 +33,7 @@ const UPLOADS: [(&str, HostileValues, usize); 11] = [
     ("4 times the limits", scale_limits(4.0, 4.0, 4.0, 3.0), 300),
     ("4 times, no counts", scale_limits(4.0, 4.0, 0.0, 0.0), 300),
     ("4 times, counts of -4", scale_limits(4.0, 4.0, -4.0, 0.0), 300),
+    ("6 times the bias alone", scale_limits(0.0, 6.0, 0.0, 0.0), 300),
     ("20 times in 10 rows", scale_limits(15.0, 20.0, 0.0, 0.0), 10),
     ("28 times in 1 row", scale_limits(25.0, 28.0, 0.0, 0.0), 1),
 ];
