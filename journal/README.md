@@ -25,6 +25,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Rows of 4 bits](four-bit-rows.md)
 - [Dividing a further pass](further-passes.md)
 - [Correcting wrapped lanes](correcting-wraps.md)
+- [Both bounds of 2^-40 in the largest rounds](failure-bounds.md)
 - [Damaged copies](damaged-copies.md)
 - [The plausibility guard](guard.md)
 - [The guard after the range check](guard-after-the-range-check.md)

@@ -14,7 +14,7 @@ the attack of finding 1 as a test. All other attacks and their costs are derived
 | 5 | Low | Colliding upload IDs count as one failure. | Fixed |
 | 6 | Low | After a memory error, a retry reuses the masks of the comparison. | Fixed; errors in the arithmetic are in the threat model |
 | 7 | Low | Two changes of the rule in one check period can give a lagging worker other checked rows. | Fixed |
-| 8 | Low | The bound of 2^-40 does not reach the largest rounds that a small `max_staleness` allows. | Documented |
+| 8 | Low | The bound of 2^-40 does not reach the largest rounds that a small `max_staleness` allows. | It does, by a [tighter derivation](failure-bounds.md#an-honest-upload-is-rejected) |
 
 ## Privacy
 

@@ -37,7 +37,7 @@ No flipped bit is a wrap, because 8 bits have no bit 8, and a correction at 4 bi
 | Up to 4 of lanes 0 to 65 that wrap once at 16 bits | 11,906,313 residuals, all distinct, so no row with up to 8 such wraps passes |
 | Only lanes 64 to 66 wrap at 16 bits, each up to 1,024 times | None passes, so the counts of the first two rounds carry no risk. |
 
-No test of the project repeats these three.
+The tests of `wraps.rs` now repeat these three.
 
 **2.** `WidthHistory::get_widths` gives the first two rounds 16 bits whatever the noise. Both operators' noise in a lane has the deviation 1,568 times `noise_multiplier`, which may be up to 64. A row with more than 8 wraps passes with
 a mean probability of 2^-48.

@@ -14,9 +14,9 @@ It did not read the deltas of shards, the scheduler's ranges, the index over ran
 | 4 | Medium | The seeded simulation no longer checked the deletion of a file that had been the base of a delta. | Fixed in 1002d4d3, with a test |
 | 5 | Low | A phone with a rating beyond the fetched catalog uploads nothing, which shows the leader that it has one. | Open, and documented |
 | 6 | Low | Tracks in unassigned rows get ratings and no cover. After one forged upload to such a row, training sees a later seed there. | Documented |
-| 7 | Low | The bound of 2^-40 on a wrong row is conditional at 16 bits. With such a row in each of 512 shards it is 2^-37.8. | Open; the condition is documented |
+| 7 | Low | The bound of 2^-40 on a wrong row is conditional at 16 bits. With such a row in each of 512 shards it is 2^-37.8. | [Fixed](failure-bounds.md) |
 | 8 | Low | The limit on removals counts by the ledger's calendar day, so half of the rows can go within minutes around its end. | Open |
-| 9 | Low | A key's own terms in the checks lack the ID that its ranges' terms have, so only their order pairs the two. That order is right today. | Open |
+| 9 | Low | A key's own terms in the checks lack the ID that its ranges' terms have, so only their order pairs the two. That order is right today. | Fixed: both have the ID |
 
 Nothing that was read loses an acked upload, applies one twice, or leaks to operators that follow the protocol.
 

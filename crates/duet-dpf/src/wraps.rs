@@ -22,7 +22,7 @@ impl RowTotal {
     /// Returns the total that matches the checksum, and differs by up to 4 wraps from this one, which was decoded at `width`.
     /// Only 4 and 8 bits have such a correction.
     ///
-    /// At 8 bits the result is certain if at most 4 lanes have wrapped, each once. For any other row there is a wrong result
+    /// The result is certain if at most 4 lanes or pairs have wrapped, each once. For any other row there is a wrong result
     /// with probability up to 2^-41, so the caller must not rely on several results if any row has none.
     pub fn correct_wraps(&self, width: Width) -> Option<Self> {
         let residual = self.compute_residual();
@@ -46,8 +46,13 @@ impl RowTotal {
         let mask = (1..)
             .zip(SEARCHED_LANE_COUNTS)
             .find_map(|(term_count, lane_count)| find_subset(&terms[..lane_count], term_count, residual))?;
-        let mut total = *self;
+        let (mut total, mut corrected_lane_mask) = (*self, 0_u64);
         for (_, correction) in corrections.into_iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1) {
+            // Residuals are known to be distinct only with one correction of each pair.
+            if corrected_lane_mask >> correction[0].0 & 1 == 1 {
+                return None;
+            }
+            corrected_lane_mask |= 1 << correction[0].0;
             correction.into_iter().for_each(|(lane, change)| total.lanes[lane] += change);
         }
         // A memory error during the search must not reach the row.
@@ -66,6 +71,8 @@ fn find_subset(terms: &[u64], term_count: usize, sum: u64) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use proptest::prelude::*;
 
     use super::*;
@@ -77,15 +84,72 @@ mod tests {
         RowTotal::decode(Width::Bits8, &bytes)
     }
 
-    /// Appends `residual`, and its sum with the residual of each choice of up to `wrap_count` wraps among `weights`.
-    fn list_residuals(weights: &[u64], wrap_count: usize, residual: u64, residuals: &mut Vec<u64>) {
+    /// Appends `residual`, and its sum with one term of each of up to `wrap_count` elements of `terms`.
+    fn append_residuals(terms: &[Vec<u64>], wrap_count: usize, residual: u64, residuals: &mut Vec<u64>) {
         residuals.push(residual);
-        for (lane, weight) in weights.iter().enumerate().filter(|_| wrap_count > 0) {
-            for error in [MODULUS, -MODULUS] {
-                let residual = residual.wrapping_add(weight.wrapping_mul(error as u64));
-                list_residuals(&weights[..lane], wrap_count - 1, residual, residuals);
+        for (index, choices) in terms.iter().enumerate().filter(|_| wrap_count > 0) {
+            for &term in choices {
+                append_residuals(&terms[..index], wrap_count - 1, residual.wrapping_add(term), residuals);
             }
         }
+    }
+
+    /// Returns the sorted residuals of up to 4 wraps, and asserts that they are distinct. So no 8 wraps have the residual 0.
+    fn list_distinct_residuals(terms: &[Vec<u64>]) -> Vec<u64> {
+        let mut residuals = Vec::new();
+        append_residuals(terms, SEARCHED_LANE_COUNTS.len(), 0, &mut residuals);
+        residuals.sort_unstable();
+        assert!(residuals.is_sorted_by(|left, right| left < right));
+        residuals
+    }
+
+    fn weigh_error(lane: usize, error: i32) -> u64 {
+        CHECKSUM_WEIGHTS[lane].wrapping_mul(error as u64)
+    }
+
+    /// Returns the residuals of one wrap by `modulus` in each of the first `lane_count` lanes.
+    fn list_wrap_terms(lane_count: usize, modulus: i32) -> Vec<Vec<u64>> {
+        (0..lane_count).map(|lane| vec![weigh_error(lane, modulus), weigh_error(lane, -modulus)]).collect()
+    }
+
+    #[test]
+    fn up_to_four_wraps_at_16_bits_have_distinct_residuals() {
+        assert_eq!(list_distinct_residuals(&list_wrap_terms(LANE_COUNT - 1, 1 << 16)).len(), 12_655_899);
+    }
+
+    /// A round has fewer than 2^22 uploads, which wrap the count and the activity at most 64 times.
+    #[test]
+    fn no_wraps_of_the_scalar_lanes_alone_pass_the_checksum() {
+        let weigh_wraps = |lane, count: i64| weigh_error(lane, 1 << 16).wrapping_mul(count as u64);
+        let bias_terms = BTreeSet::from_iter((-1 << 15..=1 << 15).map(|count| weigh_wraps(64, count)));
+        for counts in (-64..=64).flat_map(|count| (-64..=64).map(move |activity| [count, activity])) {
+            let residual = weigh_wraps(65, counts[0]).wrapping_add(weigh_wraps(66, counts[1]));
+            assert_eq!(bias_terms.contains(&residual), counts == [0, 0], "counts={counts:?}");
+        }
+    }
+
+    #[test]
+    fn up_to_four_wraps_at_4_bits_have_distinct_residuals() {
+        let rows = (0..=u8::MAX).map(|byte| RowTotal::decode(Width::Bits4, &[byte; 48]).lanes);
+        let changes = BTreeSet::from_iter(rows.flat_map(|lanes| list_next_pairs(&lanes).map(|(_, changes)| changes)));
+        let list_terms = |pair| {
+            let weigh_pair = |&[lower, upper]: &[i32; 2]| {
+                weigh_error(pair, lower).wrapping_add(weigh_error(pair + PAIR_COUNT, upper))
+            };
+            changes.iter().map(weigh_pair).collect()
+        };
+        assert_eq!(list_distinct_residuals(&Vec::from_iter((0..PAIR_COUNT).map(list_terms))).len(), 47_693_569);
+    }
+
+    #[test]
+    fn no_pair_is_corrected_twice() {
+        let mut total = RowTotal::new(std::array::from_fn(|lane| if lane == 0 { 10 } else { 0 }));
+        let mut lanes = total.lanes;
+        for (pair, [lower, upper]) in list_next_pairs(&total.lanes).into_iter().filter(|(pair, _)| *pair == 0) {
+            (lanes[pair], lanes[pair + PAIR_COUNT]) = (lanes[pair] + lower, lanes[pair + PAIR_COUNT] + upper);
+        }
+        total.checksum = RowTotal::new(lanes).checksum;
+        assert!(total.compute_residual() != 0 && total.correct_wraps(Width::Bits4).is_none());
     }
 
     #[test]
@@ -97,11 +161,8 @@ mod tests {
 
     #[test]
     fn up_to_four_wraps_have_a_residual_that_no_other_such_wraps_and_no_flipped_bit_have() {
-        let mut residuals = Vec::new();
-        list_residuals(&CHECKSUM_WEIGHTS[..EMBEDDING_LANE_COUNT], SEARCHED_LANE_COUNTS.len(), 0, &mut residuals);
-        residuals.sort_unstable();
+        let residuals = list_distinct_residuals(&list_wrap_terms(EMBEDDING_LANE_COUNT, MODULUS));
         assert_eq!(residuals.len(), 10_507_521);
-        assert!(residuals.is_sorted_by(|left, right| left < right));
         let field_bits = (0..LANE_COUNT).map(|lane| (CHECKSUM_WEIGHTS[lane], Width::Bits8.get_lane_bits(lane)));
         for (weight, bit_count) in field_bits.chain([(1, u64::BITS)]) {
             assert!((0..bit_count).all(|bit| residuals.binary_search(&(weight << bit)).is_err()), "weight={weight:#x}");

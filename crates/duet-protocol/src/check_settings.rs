@@ -44,3 +44,17 @@ impl Parameters {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_valid_round_exceeds_the_size_for_which_the_range_check_is_derived() {
+        let is_valid = |max_round_size, max_staleness| {
+            Parameters { max_staleness, ..Parameters::new(100_000, 1_000, max_round_size) }.validate().is_ok()
+        };
+        assert!(is_valid(3_158_064, 1));
+        assert!((0..100).all(|max_staleness| !is_valid(RangeLimits::MAX_ROUND_SIZE + 1, max_staleness)));
+    }
+}

@@ -7,6 +7,8 @@ use duet_dpf::{EMBEDDING_LANE_COUNT, Row, Width};
 use duet_model::{NoiseSettings, Rule};
 use duet_protocol::Version;
 
+use super::verification::is_saturated;
+
 /// A score is 0 for a change whose largest lane is up to 5/8 of a width's limit, and full from 10/8 of it. The largest
 /// of 64 normal lanes varies by about a sixth, so this estimates the chance that the row's next change wraps.
 const SCORE_RAMP_EIGHTHS: (u64, u64) = (5, 10);
@@ -96,7 +98,10 @@ impl WidthHistory {
         let (embedding, scalars) = change.split_at(EMBEDDING_LANE_COUNT);
         let find_peak = |lanes: &[i32]| u64::from(lanes.iter().fold(0, |peak, lane| lane.unsigned_abs().max(peak)));
         let peak = find_peak(embedding);
-        let new_scores = [compute_score(peak, 1 << 7), compute_score(peak.max(find_peak(scalars)), 1 << 15)];
+        let wide_score = compute_score(peak.max(find_peak(scalars)), 1 << 15);
+        // A saturated row needs a further pass at 16 bits even if it fits.
+        let wide_score = if peak > i8::MAX as u64 && is_saturated(change) { FULL_SCORE } else { wide_score };
+        let new_scores = [compute_score(peak, 1 << 7), wide_score];
         let scores = [0, 1].map(|index| update_average(self.scores[index], self.round_count, new_scores[index]));
         let power = (allows_4_bits && scores == [0; 2])
             .then(|| update_average(self.power, self.power_count, compute_power(embedding, peak)));
@@ -170,6 +175,14 @@ mod tests {
             [(0, 80, Bits8), (0, -130, Bits16), (65, 20_000, Bits8), (65, 70_000, Bits32), (3, i32::MIN, Bits32)]
         {
             assert_eq!(predict_widths(lane, &[change; 5]), [Bits8, Bits8, expected, expected, expected], "{change}");
+        }
+    }
+
+    #[test]
+    fn a_saturated_row_gets_32_bits_although_it_fits_16() {
+        for (lane_count, expected) in [(11, Bits16), (12, Bits32)] {
+            let change = std::array::from_fn(|lane| if lane < lane_count { 20_480 } else { 0 });
+            assert_eq!(WidthHistory::decode([0; 3]).advance(&change, false).widths[1], expected);
         }
     }
 

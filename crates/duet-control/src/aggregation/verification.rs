@@ -7,6 +7,11 @@ use super::PassKind;
 /// A row is **near its limit** if a lane reaches this many eighths of it. The lanes of a row that is far beyond its width are
 /// about uniform, and all stay below that with probability 2^-43.
 const NEAR_LIMIT_EIGHTHS: u32 = 5;
+/// The lane that is near the limit of 4 bits. Uniform pairs all stay below it with probability 2^-16.
+const NEAR_LIMIT_PAIRED_LANE: u32 = 10;
+/// A row with this many lanes near the limit of 16 bits is **saturated**. A row with more than 8 wraps of Gaussian lanes has
+/// fewer with probability below 2^-8, whatever their deviation.
+const MIN_SATURATED_LANE_COUNT: usize = 12;
 const ZERO_TOTAL: &[u8] = &[0; Width::Bits32.get_total_bytes()];
 
 /// Turns both operators' totals of one shard into the exact change of each row.
@@ -77,6 +82,8 @@ impl ShardVerifier {
             let may_have_wrapped = earlier.is_none_or(|(earlier, _)| earlier.lanes != total.lanes);
             let verdict = match total.compute_residual() {
                 _ if kind == PassKind::Replicated => Verdict::Verified,
+                // Wraps at 16 bits leave 47 bits of the checksum, too few for one such row in each of 512 shards.
+                0 if width == Width::Bits16 && is_saturated(&total.lanes) => Verdict::Failed,
                 0 => Verdict::Verified,
                 residual if width == Width::Bits32 && residual as u32 == 0 && may_have_wrapped => {
                     Verdict::WeaklyVerified
@@ -144,12 +151,23 @@ impl ShardVerifier {
     }
 }
 
-/// Wraps at 4 bits leave enough of the checksum for any number of rows, and 32 bits are exact.
+/// Returns whether a row of 16 bits with `lanes` resembles one with many wraps, so that only 32 bits can verify it.
+pub(super) fn is_saturated(lanes: &Row) -> bool {
+    count_lanes_near_limit(lanes, Width::Bits16) >= MIN_SATURATED_LANE_COUNT
+}
+
 fn is_near_limit((total, width): (RowTotal, Width)) -> bool {
-    matches!(width, Width::Bits8 | Width::Bits16)
-        && total.lanes[..EMBEDDING_LANE_COUNT]
-            .iter()
-            .any(|lane| 8 * lane.unsigned_abs() >= NEAR_LIMIT_EIGHTHS << (width as u32 - 1))
+    count_lanes_near_limit(&total.lanes, width) > 0
+}
+
+fn count_lanes_near_limit(lanes: &Row, width: Width) -> usize {
+    let min_magnitude = match width {
+        Width::Bits4 => NEAR_LIMIT_PAIRED_LANE,
+        Width::Bits8 | Width::Bits16 => (NEAR_LIMIT_EIGHTHS << (width as u32 - 1)) / 8,
+        // These lanes are exact.
+        Width::Bits32 => return 0,
+    };
+    lanes[..EMBEDDING_LANE_COUNT].iter().filter(|lane| lane.unsigned_abs() >= min_magnitude).count()
 }
 
 fn decode_total(totals: &[u8], (offset, width): (u32, Width)) -> RowTotal {
@@ -159,6 +177,8 @@ fn decode_total(totals: &[u8], (offset, width): (u32, Width)) -> RowTotal {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use rand::rngs::ChaCha8Rng;
+    use rand::{RngExt, SeedableRng};
 
     use super::PassKind::{Predicted, Replicated, Widened};
     use super::*;
@@ -261,6 +281,69 @@ mod tests {
             }
         };
         assert_eq!(verify_shard(&totals, vec![Width::Bits8; 2], forge_match).0, totals.map(|total| total.lanes));
+    }
+
+    /// Returns a row whose embedding lanes are Gaussian with `deviation`.
+    fn draw_gaussian_row(deviation: f64, rng: &mut ChaCha8Rng) -> RowTotal {
+        let mut lanes = [0; LANE_COUNT];
+        lanes[..EMBEDDING_LANE_COUNT].fill_with(|| {
+            let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+            (deviation * radius * (std::f64::consts::TAU * rng.random::<f64>()).cos()) as i32
+        });
+        RowTotal::new(lanes)
+    }
+
+    /// Returns the lanes that `total` has at `width`, with a checksum that matches them as it can by chance.
+    fn create_false_match(total: &RowTotal, width: Width) -> RowTotal {
+        let mut bytes = Vec::new();
+        total.encode(width, &mut bytes);
+        RowTotal::new(RowTotal::decode(width, &bytes).lanes)
+    }
+
+    /// `docs/design/totals.md` multiplies this rate by that of a false match and by the number of shards.
+    #[test]
+    fn the_only_row_of_a_shard_with_many_wraps_at_16_bits_is_widened_although_its_checksum_matches() {
+        const SHARD_COUNT: usize = 1 << 13;
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        for deviation in [16_000.0, 18_000.0, 20_000.0, 22_000.0, 26_000.0, 33_000.0, 1e5, 1e8] {
+            let is_published_wrong = |total: &RowTotal| {
+                let wraps = total.lanes.map(|lane| (lane - i32::from(lane as i16)).unsigned_abs() >> 16);
+                let force_match = |kind, _, total: &mut RowTotal| {
+                    if kind == Predicted && (wraps.iter().sum::<u32>() > 8 || wraps.iter().any(|&count| count > 1)) {
+                        *total = create_false_match(total, Width::Bits16);
+                    }
+                };
+                verify_shard(&[*total], vec![Width::Bits16], force_match).0 != [total.lanes]
+            };
+            let wrong_count =
+                (0..SHARD_COUNT).map(|_| draw_gaussian_row(deviation, rng)).filter(is_published_wrong).count();
+            assert!(wrong_count < SHARD_COUNT >> 8, "deviation={deviation} wrong_count={wrong_count}");
+        }
+    }
+
+    /// The first deviation is that of the most noise at 16 bits, and the second the largest that is predicted to fit.
+    #[test]
+    fn rows_that_are_predicted_to_fit_16_bits_are_rarely_saturated() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(2);
+        for (deviation, max_count) in [(7_000.0, 0), (11_000.0, 10)] {
+            let count = (0..10_000).filter(|_| is_saturated(&draw_gaussian_row(deviation, rng).lanes)).count();
+            assert!(count <= max_count, "deviation={deviation} count={count}");
+        }
+    }
+
+    #[test]
+    fn a_false_match_among_failed_rows_of_4_bits_is_widened_and_small_rows_are_not() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(3);
+        let mut totals = Vec::from_iter((0..1000).map(|_| draw_gaussian_row(100.0, rng)));
+        totals.push(RowTotal::new(std::array::from_fn(|lane| 9 * i32::from(lane < EMBEDDING_LANE_COUNT))));
+        let force_match = |kind, row, total: &mut RowTotal| {
+            if kind == Predicted && row > 0 {
+                *total = create_false_match(total, Width::Bits4);
+            }
+        };
+        let (changes, passes) = verify_shard(&totals, vec![Width::Bits4; totals.len()], force_match);
+        assert!(changes.iter().eq(totals.iter().map(|total| &total.lanes)));
+        assert_eq!(passes[1].1.len(), 1000);
     }
 
     #[test]

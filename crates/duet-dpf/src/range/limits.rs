@@ -1,9 +1,9 @@
 //! The bounds on one honest row, and the intervals that they imply for the projections of an upload.
 //!
-//! An upload has at most [`MAX_ROWS`](crate::MAX_ROWS) rows, which are independent of the secret buckets and signs. Each
-//! of the three factors below is the least integer that some projection of its kind exceeds with probability below
-//! 2^-42 in a round of 371,536 uploads. So a round rejects an honest upload with probability below 2^-40. The tests
-//! of this module evaluate the bounds.
+//! An upload has at most [`MAX_ROWS`](crate::MAX_ROWS) rows, which are independent of the secret buckets, signs and offsets.
+//! The offset makes a projection that is `e` outside an interval of length `l` fail with probability at most `e / l`. So the
+//! mean excess over the three factors below bounds the chance that an honest upload is rejected: 2^-65, or 2^-43 in a round of
+//! [`RangeLimits::MAX_ROUND_SIZE`]. The tests of this module evaluate the bounds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -63,6 +63,8 @@ pub struct RangeLimits {
 impl RangeLimits {
     /// The largest bound. Its intervals cover less than a 32nd of the values of a lane.
     pub const MAX: u32 = 1 << 20;
+    /// The most uploads in a round for which the chance of a wrong rejection is derived.
+    pub const MAX_ROUND_SIZE: u32 = 1 << 22;
 
     /// Returns whether `row` is within all bounds.
     pub fn contains_row(&self, row: &Row) -> bool {
@@ -125,30 +127,59 @@ mod tests {
     use super::*;
     use crate::MAX_ROWS;
 
-    /// For one kind of projection in one upload.
-    const MAX_FAILURE_PROBABILITY: f64 = 1.0 / (1_u64 << 42) as f64 / 371_536.0;
-
-    /// Returns the least integer that the magnitude of any of `projection_count` sums exceeds rarely enough.
-    fn find_chernoff_factor(projection_count: usize, bucket_count: usize, get_moment: fn(f64) -> f64) -> u32 {
-        let log_tail = (2.0 * projection_count as f64 / MAX_FAILURE_PROBABILITY).ln();
-        let compute_bound =
-            |t: f64| (MAX_ROWS as f64 * ((get_moment(t) - 1.0) / bucket_count as f64).ln_1p() + log_tail) / t;
-        (1..1000).map(|step| compute_bound(f64::from(step) / 200.0)).fold(f64::MAX, f64::min).ceil() as u32
+    /// Bounds the chance that any of `projection_count` sums fails the interval from `-factor` to `factor`.
+    fn bound_symmetric_failure(
+        projection_count: usize,
+        bucket_count: usize,
+        factor: u32,
+        get_moment: fn(f64) -> f64,
+    ) -> f64 {
+        // For any `t > 0`, an excess `x` is at most `exp(t x - 1) / t`.
+        let bound_mean_excess = |t: f64| {
+            let log_moment = MAX_ROWS as f64 * ((get_moment(t) - 1.0) / bucket_count as f64).ln_1p();
+            2.0 * (log_moment - t * f64::from(factor) - 1.0).exp() / t
+        };
+        let mean_excess = (1..1000).map(|step| bound_mean_excess(f64::from(step) / 200.0)).fold(f64::MAX, f64::min);
+        projection_count as f64 * mean_excess / f64::from(2 * factor)
     }
 
     #[test]
-    fn the_factors_are_the_least_that_keep_the_failure_bound() {
-        let compute_tail = |load: u32| {
+    fn the_largest_round_rejects_an_honest_upload_with_probability_below_2_to_the_minus_43() {
+        let bound_tail = |load: u32| {
             let terms = (0..=load).map(|k| f64::from(MAX_ROWS as u32 - k) / f64::from(k + 1) / ACTIVITY_BUCKETS as f64);
-            ACTIVITY_PROJECTIONS as f64 * terms.product::<f64>()
+            terms.product::<f64>()
         };
-        assert_eq!((0..).find(|&load| compute_tail(load) <= MAX_FAILURE_PROBABILITY), Some(ACTIVITY_FACTOR));
-        assert_eq!(find_chernoff_factor(2 * SCALAR_PROJECTIONS, SCALAR_BUCKETS, f64::cosh), SCALAR_FACTOR);
+        let mean_excess: f64 = (ACTIVITY_FACTOR..MAX_ROWS as u32).map(bound_tail).sum();
         let get_gaussian_moment = |t: f64| (t * t / 2.0).exp();
-        assert_eq!(
-            find_chernoff_factor(EMBEDDING_PROJECTIONS, EMBEDDING_BUCKETS, get_gaussian_moment),
-            EMBEDDING_FACTOR
-        );
+        let probabilities = [
+            ACTIVITY_PROJECTIONS as f64 * mean_excess / f64::from(ACTIVITY_FACTOR),
+            bound_symmetric_failure(2 * SCALAR_PROJECTIONS, SCALAR_BUCKETS, SCALAR_FACTOR, f64::cosh),
+            bound_symmetric_failure(EMBEDDING_PROJECTIONS, EMBEDDING_BUCKETS, EMBEDDING_FACTOR, get_gaussian_moment),
+        ];
+        let round_probability = f64::from(RangeLimits::MAX_ROUND_SIZE) * probabilities.iter().sum::<f64>();
+        assert!(round_probability.log2() < -43.0, "{:?}", probabilities.map(f64::log2));
+    }
+
+    /// The shares are spread evenly over all 2^32 values, as the offset spreads them.
+    #[test]
+    fn a_projection_fails_in_proportion_to_its_excess() {
+        const SHARE_COUNT: u32 = 1 << 18;
+        for length in [22, 58, 7_280, 2 * EMBEDDING_FACTOR * RangeLimits::MAX] {
+            let interval = Interval::new(0, length);
+            for excess in [1, length / 10, length / 2] {
+                for value in [length + excess, excess.wrapping_neg()] {
+                    let has_failed = |share: &u32| {
+                        let [leader, helper] =
+                            [share.wrapping_add(value), *share].map(|share| interval.compute_quotient(share));
+                        ![leader, interval.decrement_quotient(leader)].contains(&helper)
+                    };
+                    let shares = (0..SHARE_COUNT).map(|step| step.wrapping_mul(0x9e37_79b9));
+                    let rate = shares.filter(has_failed).count() as f64 / f64::from(SHARE_COUNT);
+                    let bound = f64::from(excess) / f64::from(length);
+                    assert!(rate <= bound + 0.002, "length={length} value={value} rate={rate}");
+                }
+            }
+        }
     }
 
     #[test]

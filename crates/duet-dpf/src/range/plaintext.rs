@@ -12,7 +12,7 @@ impl RangeChallenge {
     /// Returns the verdict of the operators on a key with `rows`.
     ///
     /// A projection just outside its interval passes for some shares, which `rng` supplies. Rows within the limits are
-    /// valid without a projection, although the operators reject them with probability 2^-58.
+    /// valid without a projection, although the operators reject them with probability up to 2^-65.
     pub fn check_rows(&self, rows: &[(u32, Row)], rng: &mut impl Rng) -> Verdict {
         let mut indices = Vec::from_iter(rows.iter().map(|(row, _)| *row));
         indices.sort_unstable();
