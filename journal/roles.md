@@ -89,3 +89,22 @@ fifth of the workers, spread over the zones. A new primary learns the roles from
 
 Before a worker sends a batch to another, it asks three of its neighbors for their backlog and chooses the least busy one
 (`worker/network/balancing.rs`). That evens out machines of different speeds, and avoids a worker that has stopped or whose disk is slow.
+
+## Converging faster
+
+On 33 workers, the leader took 105 s to go from 9 serving workers to 13 ([the run](where-the-time-goes.md#after-the-work-on-bytes-and-idle-time)). The first guess was a limit of one worker for each adjustment, but there is none.
+The primary assumes that utilization is proportional to load, and it is not, probably because a role with spare time forms smaller batches:
+
+| Serving workers | 9 | 10 | 11 | 12 | 13 |
+|---|---|---|---|---|---|
+| Their busy time, over that of the evaluating ones | 1.36 | 1.22 | 1.13 | 1.06 | 0.96 |
+
+That ratio falls with the power 0.63 of the ratio of the two counts, so each adjustment went about two thirds of the way, and rounding made most of them one worker.
+
+| Option | Result |
+|---|---|
+| Adjust more often | A publication would move the medians. Not built. |
+| Raise the utilizations to the power 1.5 | On paper, it overshoots a change of one worker if utilization is proportional. Not built. |
+| **Multiply the change by 1.5, rounded towards zero** | A change of one worker is as before. In a test with that power, 400 workers come within 10 of the best split in two adjustments. |
+
+A second cause showed at 30,000,000 rows. Loading the first tables took 14 s and counted as demand, and one range started its load with 6 of 10 workers serving where 2 were needed. A serving worker without a table is no longer sampled.

@@ -21,6 +21,9 @@ pub(super) const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
 const UTILIZATION_TOLERANCE: f64 = 0.04;
 /// Roles change only for this factor of throughput, because a worker that changes its role pays for both in that round.
 const MIN_THROUGHPUT_GAIN: f64 = 1.02;
+/// A role with spare time forms smaller batches, so its utilization overstates its demand. On 33 workers, the utilizations
+/// predicted about two thirds of the change that was needed.
+const ADJUSTMENT_GAIN: f64 = 1.5;
 /// A worker whose refused phones wait this long counts as fully loaded even if it is idle.
 const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
@@ -99,7 +102,9 @@ impl UtilizationSampler {
         now: Duration,
         workers: &BTreeMap<WorkerId, Worker>,
     ) -> BTreeMap<WorkerId, f64> {
-        for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active()) {
+        // A serving worker that is loading its first table is busy whatever the demand.
+        let is_loading = |worker: &Worker| worker.role == WorkerRole::Serving && worker.load.loaded_version.is_none();
+        for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active() && !is_loading(worker)) {
             self.samples.entry(id).or_default().push(worker.load.utilization_percent);
         }
         if now < self.adjustment_time + ADJUSTMENT_INTERVAL {
@@ -145,8 +150,9 @@ fn adjust_share(
         serving.max(evaluating * evaluating_count as f64 / (total_count - count) as f64)
     };
     let best_count = (1..total_count).min_by(|left, right| predict_peak(left).total_cmp(&predict_peak(right)))?;
+    let change = (ADJUSTMENT_GAIN * (best_count as f64 - serving_count as f64)).trunc();
     (serving.max(evaluating) >= MIN_ADJUSTED_UTILIZATION.max(MIN_THROUGHPUT_GAIN * predict_peak(&best_count)))
-        .then(|| best_count as f64 / total_count as f64)
+        .then(|| (serving_count as f64 + change) / total_count as f64)
 }
 
 /// Sends more phones to the serving workers that are less loaded than their mean, and fewer to the others.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use duet_control::{Member, Registration, WorkerRole};
+use duet_protocol::Version;
 
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_assignments};
 
@@ -13,6 +14,7 @@ fn start_workers(batch_count: u32, worker_count: u64, edit: impl Fn(u64, &mut Re
     let mut harness = Harness::new(batch_count);
     for number in 0..worker_count {
         let mut registration = create_registration(number);
+        registration.load.loaded_version = Some(Version(0));
         edit(number, &mut registration);
         harness.add_worker(number, registration);
     }
@@ -79,6 +81,37 @@ fn the_roles_converge_to_equal_utilization() {
     let mut harness = start_workers(0, 40, |_, _| {});
     harness.run_for(SETTLING_MS);
     assert_eq!(run_with_load(&mut harness, [900, 2700], 8 * ADJUSTMENT_MS), 10);
+}
+
+#[test]
+fn the_roles_of_400_workers_converge_in_two_adjustments_although_utilization_grows_slower_than_load() {
+    let mut harness = start_workers(0, 400, |_, _| {});
+    harness.run_for(2 * SETTLING_MS);
+    for optimal_count in [120, 300, 200] {
+        for _ in 0..2 * ADJUSTMENT_MS / 500 {
+            let roles = [(WorkerRole::Serving, optimal_count), (WorkerRole::Evaluating, 400 - optimal_count)];
+            let groups = roles.map(|(role, count)| (list_workers(&harness, role), f64::from(count)));
+            let loads = groups.each_ref().map(|(numbers, count)| count / numbers.len() as f64);
+            for ((numbers, _), load) in groups.iter().zip(loads) {
+                // The exponent is the one that was measured on 33 workers.
+                let percent = 90.0 * (load / loads[0].max(loads[1])).powf(0.63);
+                for number in numbers {
+                    harness.workers.get_mut(number).unwrap().load.utilization_percent = percent as u8;
+                }
+            }
+            harness.run_for(500);
+        }
+        let serving_count = list_workers(&harness, WorkerRole::Serving).len() as u32;
+        assert!(serving_count.abs_diff(optimal_count) <= 10, "{serving_count} serve, expected {optimal_count}");
+    }
+}
+
+#[test]
+fn loading_the_first_tables_changes_no_role() {
+    let mut harness = start_workers(0, 40, |_, registration| registration.load.loaded_version = None);
+    harness.run_for(SETTLING_MS);
+    let serving_count = list_workers(&harness, WorkerRole::Serving).len();
+    assert_eq!(run_with_load(&mut harness, [100 * serving_count, 100], 2 * ADJUSTMENT_MS), serving_count);
 }
 
 #[test]
