@@ -13,7 +13,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
-use crate::check::{Download, Evidence, SourceRound};
+use crate::check::{Download, Evidence, OpenRound, SourceRound};
 use crate::distributed::shorten_id;
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::history::History;
@@ -38,11 +38,13 @@ impl Scope {
 
     /// Returns the rounds from the first to the last that acks or lists an upload of `history`, and every fetched
     /// version. It reads every list up to the leader's head, so no published round outside the scope has such an upload.
-    pub async fn find(operators: &Operators, history: &History) -> Result<Self> {
+    /// It omits `open_round`.
+    pub async fn find(operators: &Operators, history: &History, open_round: Option<OpenRound>) -> Result<Self> {
         let fetched_versions = history.fetches.iter().map(|fetch| fetch.version);
         let (first_fetched, last_fetched) = fetched_versions.minmax().into_option().context("there is no fetch")?;
         let ids: HashSet<_> = history.uploads.iter().map(|upload| shorten_id(upload.id)).collect();
         let mut rounds: Vec<_> = history.list_acks().map(|(_, round)| round).dedup().collect();
+        rounds.retain(|round| open_round.is_none_or(|open| open.round != *round));
         let admin = operators.get_admin(Party::Leader);
         for round in (first_fetched.0..get_head(admin).await?.0).map(Round) {
             let list = retry_request(|| admin.download_list(round)).await;
@@ -51,7 +53,11 @@ impl Scope {
                 rounds.push(round);
             }
         }
-        let (first_round, last_round) = rounds.into_iter().minmax().into_option().context("there is no ack")?;
+        let (first_round, last_round) = rounds
+            .into_iter()
+            .minmax()
+            .into_option()
+            .with_context(|| open_round.map_or("there is no ack".into(), |open| open.to_string()))?;
         Ok(Self {
             first_version: first_fetched.min(first_round.get_input_version()),
             last_version: Some(last_fetched.max(last_round.get_output_version())),
@@ -88,6 +94,7 @@ pub(crate) async fn collect_evidence(
         helper_versions,
         expected_crc32s,
         restore_count: None,
+        open_round: None,
     })
 }
 

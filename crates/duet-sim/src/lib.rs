@@ -31,7 +31,7 @@ pub mod scenario;
 mod served;
 mod simulation;
 
-pub use check::Violation;
+pub use check::{OpenRound, Violation};
 pub use distributed::{LoadOptions, check_records, run_load};
 pub use ledger_bench::{CoordinatorSample, LedgerBenchmark, LedgerSample, run_ledger_benchmark};
 pub use load::{LoadTarget, OneSidedSender, Shard};

@@ -10,6 +10,7 @@ mod uploads;
 mod versions;
 
 use std::collections::{BTreeMap, HashMap};
+use std::fmt;
 
 use duet_protocol::{Digest, Round, UploadId, Version, VersionRecord};
 use rayon::prelude::*;
@@ -35,6 +36,29 @@ pub(crate) struct Evidence {
     pub expected_crc32s: Vec<Option<u32>>,
     /// The number of restores that the administrators approved, if it is known.
     pub restore_count: Option<u64>,
+    /// The run's last round, if it is too small to be sealed.
+    pub open_round: Option<OpenRound>,
+}
+
+/// A round that is below its minimum size. It has no list yet, so its acks cannot be checked against one.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct OpenRound {
+    /// The round.
+    pub round: Round,
+    /// The uploads that the leader's ledger has in it.
+    pub upload_count: u32,
+    /// The uploads that a seal requires.
+    pub min_round_size: u32,
+}
+
+impl fmt::Display for OpenRound {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { round, upload_count, min_round_size } = self;
+        write!(
+            output,
+            "round {round} cannot be sealed: it has {upload_count} uploads, and min_round_size={min_round_size}"
+        )
+    }
 }
 
 /// A summary of one version as one operator served it.

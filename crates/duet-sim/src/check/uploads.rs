@@ -7,12 +7,13 @@ use duet_protocol::http::ErrorCode;
 use super::Evidence;
 use crate::history::{AttemptResult, UploadKind};
 
-/// Every ack, a repeated one too, names the round whose list holds the upload.
+/// Every ack, a repeated one too, names the round whose list holds the upload. No list holds one of the open round.
 pub(super) fn check_acks(evidence: &Evidence) -> Vec<String> {
     let rounds: HashMap<_, _> = evidence.list_entries().collect();
+    let open_round = evidence.open_round.map(|open| open.round);
     let acks = evidence.history.list_acks();
     acks.map(|(attempt, round)| (evidence.history.uploads[attempt.upload_index].id, round))
-        .filter(|(id, round)| rounds.get(id) != Some(round))
+        .filter(|(id, round)| rounds.get(id).copied().or(open_round) != Some(*round))
         .map(|(id, round)| format!("upload {id} was acked for round {round}, but is listed in {:?}", rounds.get(&id)))
         .collect()
 }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 pub(crate) use self::compact::shorten_id;
 use self::compact::{CompactHistory, restore_ids};
 use self::file::LoadRecord;
+use crate::check::OpenRound;
 use crate::download::{Scope, collect_evidence};
 use crate::history::History;
 use crate::load::{Load, LoadTarget, Shard, count_cores};
@@ -144,14 +145,15 @@ pub async fn check_records(
     }
     let load = LoadUsage { cpu_ms_per_session: cpu_seconds * 1e3 / history.fetches.len() as f64, max_utilization };
     let last_round = history.list_acks().map(|(_, round)| round).max().context("the records hold no ack")?;
-    publish_round(scenario, operators, last_round).await?;
+    let open_round = publish_rounds(scenario, operators, last_round).await?;
     let explain = |error| explain_retention(error, scenario);
-    let scope = Scope::find(operators, &history).await.map_err(explain)?;
+    let scope = Scope::find(operators, &history, open_round).await.map_err(explain)?;
     let record_directory = output_directory.filter(|_| is_recorded);
     // This history receives only the operator updates.
     record_directory.map(HistoryWriter::create).transpose()?;
     let mut evidence =
         collect_evidence(operators, scenario, history, scope, record_directory).await.map_err(explain)?;
+    evidence.open_round = open_round;
     let listed_ids: Vec<_> = evidence.list_rounds().flat_map(|source| source.list.iter().copied()).collect();
     restore_ids(&mut evidence.history.uploads, &listed_ids);
     let report = Report { load: Some(load), ..Report::new(scenario, &evidence, None) };
@@ -174,16 +176,17 @@ fn explain_retention(error: anyhow::Error, scenario: &Scenario) -> anyhow::Error
     )
 }
 
-async fn publish_round(scenario: &Scenario, operators: &Operators, round: Round) -> Result<()> {
+/// Has every round up to `last_round` published. If that one is too small to be sealed, it stays open and is returned.
+async fn publish_rounds(scenario: &Scenario, operators: &Operators, last_round: Round) -> Result<Option<OpenRound>> {
     let status = retry_request(|| operators.get_admin(Party::Leader).get_ledger_status()).await?;
     let (upload_count, min_round_size) = (status.open_upload_count, status.min_round_size);
-    ensure!(
-        status.open_round != round || upload_count >= min_round_size,
-        "round {round} cannot be sealed: it has {upload_count} uploads, and min_round_size={min_round_size}"
-    );
-    timeout(PROGRESS_TIMEOUT, operators.finish_round(round, &Recorder::new(scenario, None)))
-        .await
-        .with_context(|| format!("round {round} was not published within {PROGRESS_TIMEOUT:?}"))
+    let is_too_small = status.open_round == last_round && upload_count < min_round_size;
+    if let Some(round) = last_round.0.checked_sub(is_too_small.into()).map(Round) {
+        timeout(PROGRESS_TIMEOUT, operators.finish_round(round, &Recorder::new(scenario, None)))
+            .await
+            .with_context(|| format!("round {round} was not published within {PROGRESS_TIMEOUT:?}"))?;
+    }
+    Ok(is_too_small.then_some(OpenRound { round: last_round, upload_count, min_round_size }))
 }
 
 async fn poll_versions(connection: &Connection, shard: Shard, recorder: &Recorder) -> Infallible {

@@ -7,13 +7,13 @@ mod text;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_protocol::Round;
 use itertools::Itertools;
 use serde::Serialize;
 
 pub use self::steady_state::SteadyState;
-use crate::check::{Evidence, Violation, estimate_seals_us};
+use crate::check::{Evidence, OpenRound, Violation, estimate_seals_us};
 use crate::history::{AttemptResult, History, Interval};
 use crate::scenario::UpdateSource;
 
@@ -64,6 +64,9 @@ pub struct Report {
     pub cordons: BTreeMap<String, Vec<String>>,
     /// The figures of each round.
     pub rounds: Vec<RoundReport>,
+    /// The last round, if `duet check` could not seal it. Its acks are not checked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub open_round: Option<OpenRound>,
     /// The checks that failed.
     pub violations: Vec<Violation>,
 }
@@ -205,6 +208,7 @@ impl Report {
             fault_count: history.faults.len(),
             cordons: cordons.into_group_map().into_iter().collect(),
             rounds,
+            open_round: evidence.open_round,
             violations: evidence.find_violations(),
         }
     }
@@ -216,10 +220,13 @@ impl Report {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Returns an error if a check failed.
+    /// Returns an error if a check failed, or if some acks could not be checked.
     pub fn ensure_passed(&self) -> Result<()> {
         let checks: Vec<&str> = self.violations.iter().map(|violation| violation.check).collect();
         ensure!(checks.is_empty(), "scenario {} with seed {} violates {}", self.name, self.seed, checks.join(", "));
+        if let Some(open_round) = self.open_round {
+            bail!("every published round passed, but the last acks are unchecked, because {open_round}");
+        }
         Ok(())
     }
 }

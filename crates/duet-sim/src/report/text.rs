@@ -67,7 +67,11 @@ impl fmt::Display for Report {
         for Violation { check, count, examples } in &self.violations {
             writeln!(output, "FAILED           {check}, {count} times\n  {}", examples.join("\n  "))?;
         }
-        if self.violations.is_empty() { writeln!(output, "checks           all passed") } else { Ok(()) }
+        match self.open_round {
+            Some(open_round) => writeln!(output, "UNCHECKED        {open_round}"),
+            None if self.violations.is_empty() => writeln!(output, "checks           all passed"),
+            None => Ok(()),
+        }
     }
 }
 

@@ -153,6 +153,22 @@ async fn a_round_with_an_upload_of_another_run_fails_the_check() {
 }
 
 #[tokio::test]
+async fn the_rounds_before_one_that_is_too_small_to_seal_are_checked() {
+    let fixture = Fixture::start("extra_uploads = 7").await;
+    let records = fixture.run_load(0, 1);
+    let output = fixture.run_check(&records);
+    let text = describe_output(&output);
+    assert!(!output.status.success() && text.contains("every published round passed"), "{text}");
+    assert_eq!(fixture.list_report_values("rounds", "update_count"), [20, 20]);
+    assert_eq!(read_report(fixture.directory.path())["open_round"]["upload_count"], 7);
+
+    let list = fixture.cluster.get_admin(Party::Leader).unwrap().download_list(Round(1)).await.unwrap();
+    change_upload_ids(&fixture.directory.path().join(&records[0]), &list[..1]);
+    let text = describe_output(&fixture.run_check(&records));
+    assert!(text.contains("violates p1_acked_uploads_are_listed"), "{text}");
+}
+
+#[tokio::test]
 async fn an_ack_that_no_list_holds_fails_the_check() {
     let fixture = Fixture::start("").await;
     let records = fixture.run_load(0, 1);

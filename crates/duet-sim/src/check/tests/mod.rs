@@ -35,6 +35,7 @@ pub(crate) fn build_evidence() -> Evidence {
         history,
         expectations: Expectations::default(),
         restore_count: Some(0),
+        open_round: None,
         leader_versions: BTreeMap::new(),
         helper_versions: BTreeMap::new(),
     };
