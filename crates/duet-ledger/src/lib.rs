@@ -42,5 +42,5 @@ pub use ledger::{Ledger, VoidableAgreement};
 pub use policy::Policy;
 pub use proposer::{NextBlock, Proposer};
 pub use rules::Rules;
-pub use settings::{PauseId, Settings, TermId};
+pub use settings::{AuditedHead, PauseId, Settings, TermId};
 pub use time::{EPOCH_DURATION, EPOCHS_PER_HOUR, ProposalGuard, RoundAge};

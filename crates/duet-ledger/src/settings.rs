@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Day, SealingKeyId, hash_bytes};
+use duet_protocol::{Day, SealingKeyId, Version, hash_bytes};
 
 use crate::Change;
 
@@ -42,12 +42,21 @@ pub struct Settings {
     pub draining_addresses: BTreeSet<String>,
     /// The HPKE keys that expire before this day are deleted, though some coordinators may still derive them.
     pub first_key_expiry: Day,
-    /// The height of a block that an audit has seen. No chain that ends before it is adopted or continued.
-    pub min_height: u64,
+    /// No chain that ends before this is adopted or continued, and none of its rounds is summed again.
+    pub audited_head: AuditedHead,
     /// The change that gave each setting its value. A drain that has ended may have no entry.
     pub(crate) revisions: BTreeMap<SettingKey, Revision>,
     /// The number of the last change of each term that this copy includes, and 1 for each superseded [`PauseId`].
     pub(crate) version_vector: BTreeMap<TermId, u64>,
+}
+
+/// The end of the chain that an audit has seen. The default precedes every chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AuditedHead {
+    /// The height of a co-signed block.
+    pub height: u64,
+    /// The first version that was unpublished after that block.
+    pub next_version: Version,
 }
 
 /// A setting that changes independently of the others.
@@ -89,7 +98,7 @@ impl Settings {
     /// Returns whether this copy includes every change that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
         self.first_key_expiry >= other.first_key_expiry
-            && self.min_height >= other.min_height
+            && self.audited_head >= other.audited_head
             && other.version_vector.iter().all(|(&term_id, &number)| self.has_revision(Revision::new(term_id, number)))
     }
 
@@ -139,7 +148,7 @@ impl Settings {
             }
         }
         self.first_key_expiry = self.first_key_expiry.max(other.first_key_expiry);
-        self.min_height = self.min_height.max(other.min_height);
+        self.audited_head = self.audited_head.max(other.audited_head);
         for (&term_id, &number) in &other.version_vector {
             let own_number = self.version_vector.entry(term_id).or_default();
             *own_number = number.max(*own_number);

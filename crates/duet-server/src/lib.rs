@@ -30,7 +30,7 @@ pub use admin::{
     Admin, CatalogOutcome, CatalogRequest, ClusterStatus, CoordinatorStatus, InitialModel, MissingVersionError,
     ModelReader, Restore,
 };
-pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_min_height};
+pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_audited_head};
 pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};
 pub use failure::Failure;
 pub use monitor::Monitor;

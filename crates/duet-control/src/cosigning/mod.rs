@@ -213,6 +213,7 @@ impl Cosigner {
             first_voidable_round: (self.party == Party::Helper)
                 .then(|| last_status.filter(|_| self.is_synchronized).map_or(Round(0), |status| status.open_round)),
             first_voidable_version: None,
+            first_unaudited_version: settings.audited_head.next_version,
             has_voidable_agreement: ledger.get_voidable_agreement().is_some(),
             sealing_keys: last_status.map(get_keys),
             key_window,

@@ -72,6 +72,9 @@ pub struct Conditions {
     /// Helper: the first version whose publication the leader is not known to have committed. It may have to be built again,
     /// so the workers are not told of it and keep its inputs.
     pub first_voidable_version: Option<Version>,
+    /// The [first version](duet_ledger::AuditedHead::next_version) that no audit has seen. Building an earlier one could
+    /// release the totals of a second list of its round.
+    pub first_unaudited_version: Version,
     /// Helper: whether the leader is not known to have committed the last agreement. It may have lowered the retention, so
     /// nothing is deleted.
     pub has_voidable_agreement: bool,
@@ -314,7 +317,9 @@ impl Scheduler {
                 && self.membership.directory.list_active().len() >= self.policy.copy_count;
             let has_releases = self.releases.iter().all(|release| release.is_in_chain(chain));
             // A worker that has released a later round would refuse to sum that of a voided version again.
-            let may_aggregate = has_releases && conditions.is_publication_final(chain);
+            let may_aggregate = has_releases
+                && conditions.is_publication_final(chain)
+                && chain.get_next_version() >= conditions.first_unaudited_version;
             if may_aggregate && (has_workers || chain.get_latest_version().is_some()) {
                 self.enforce_evaluation_leases(now, chain);
                 self.aggregation.step(

@@ -93,3 +93,14 @@ fn a_release_of_a_void_round_is_in_the_chain_and_a_later_one_stops_it() {
     commit_abandonment(&mut old_pair, abandonment);
     assert_eq!([2, 3].map(|round| create_release(round).is_in_chain(old_pair.get_chain())), [true, false]);
 }
+
+#[test]
+fn no_round_of_an_audited_version_is_summed() {
+    for (first_unaudited_version, is_summed) in [(Version(1), true), (Version(2), false)] {
+        let mut harness = Harness::new(1);
+        harness.conditions.first_unaudited_version = first_unaudited_version;
+        harness.add_holder(0, &[0]);
+        harness.run_for(SETTLING_MS);
+        assert_eq!(harness.scheduler.get_plan().is_some(), is_summed);
+    }
+}

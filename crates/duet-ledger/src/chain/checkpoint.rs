@@ -39,6 +39,11 @@ impl Checkpoint {
         self.head.as_ref().map_or(0, |head| head.header.height)
     }
 
+    /// Returns the first unpublished version of its chain.
+    pub fn get_next_version(&self) -> Version {
+        self.summary.counters.next_version
+    }
+
     /// Returns the acked blocks of its chain.
     pub fn get_acked_blocks(&self) -> &AckedBlocks {
         &self.summary.extension_v3.acked_blocks

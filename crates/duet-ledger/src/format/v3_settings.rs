@@ -81,7 +81,7 @@ impl From<Format3Settings> for Settings {
             sealing_key_id: stored.sealing_key_id,
             draining_addresses: stored.draining_addresses,
             first_key_expiry: stored.first_key_expiry,
-            min_height: 0,
+            audited_head: Default::default(),
             revisions: stored.revisions.into_iter().filter_map(convert_revision).collect(),
             version_vector: stored.version_vector,
         }

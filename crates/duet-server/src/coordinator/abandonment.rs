@@ -60,12 +60,7 @@ impl PrimaryState {
                 let (own, peer) = tokio::try_join!(self.create_loss_report(), self.request_peer_report())?;
                 let expected = unite_block_reports(own, peer)?;
                 ensure!(*blocks == expected, "the workers now show other losses ({expected})");
-                let (height, min_height) = (blocks.block.height, self.get_min_height());
-                ensure!(
-                    height >= min_height,
-                    "the running workers know of blocks up to block {height}, but the audit checkpoint of `duet recover` \
-                     has block {min_height}"
-                );
+                self.check_audited_continuation(blocks)?;
             }
         }
         self.find_contradiction(abandonment).map_or(Ok(()), |cause| bail!("nothing is abandoned, because {cause}"))
@@ -78,7 +73,8 @@ impl PrimaryState {
     }
 
     /// Returns whether this operator's pending approval abandons blocks. Its ledger may then sign blocks although it is
-    /// known to be old. No such block acks an upload, and no total is computed while the ledger lacks a released list.
+    /// known to be old. No such block acks an upload, and no total is computed while the ledger lacks a released list or an
+    /// audited version.
     pub(super) fn approves_lost_blocks(&self) -> bool {
         let cosigner = self.cosigner.lock();
         self.coordinator.read_chain(|chain| cosigner.get_approval(chain).is_some_and(|own| own.abandons_blocks()))

@@ -13,7 +13,7 @@ use crate::api::{Configure, RemoveWorker, ResolveBlock};
 
 impl PrimaryState {
     pub(super) fn check_command(&self, command: &Command) -> Result<()> {
-        self.check_min_height(command)?;
+        self.check_audited_head(command)?;
         match command {
             Command::Propose(body) => {
                 let cosigner = self.cosigner.lock();

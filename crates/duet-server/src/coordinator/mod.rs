@@ -3,6 +3,7 @@
 mod abandonment;
 mod acks;
 mod approvals;
+mod audited_head;
 mod backfill;
 mod catalog;
 mod catch_up;
@@ -16,7 +17,6 @@ mod gate;
 mod gateways;
 mod leadership;
 mod listings;
-mod min_height;
 mod monitoring;
 mod origin;
 mod outcomes;
@@ -46,6 +46,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use approvals::ApprovalCopy;
+pub use audited_head::write_audited_head;
 use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
 use duet_control::{DeviceLimiter, EpochMeter};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
@@ -54,7 +55,6 @@ use duet_transport::{Client, Router, Side, bind_listener, serve_rpc};
 use futures::FutureExt;
 use leadership::LeadershipMonitor;
 use listings::Listings;
-pub use min_height::write_min_height;
 use origin::DirectoryOrigin;
 pub use origin::declare_restore;
 pub use ownership::bind_coordinator_directory;
@@ -289,7 +289,7 @@ impl Coordinator {
                 result = wait_for_term_end(&mut raft_term, number, get_primary_address, get_batch_interval) => result?,
                 () = self.leadership.handover_signal.notified() => {}
                 // Without the box, the layout of this future exceeds the compiler's recursion limit.
-                _ = futures::future::join(term.record_min_height(), Box::pin(term.run())) => {}
+                _ = futures::future::join(term.record_audited_head(), Box::pin(term.run())) => {}
                 () = Box::pin(term.run_approval_replication()) => {}
                 () = term.run_backfill() => {}
             }

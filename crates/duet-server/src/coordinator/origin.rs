@@ -19,7 +19,7 @@ use duet_transport::Side;
 use tokio::time::sleep;
 
 use super::Coordinator;
-use super::min_height::read_min_height;
+use super::audited_head::read_audited_head;
 use super::term::PrimaryState;
 use crate::PrimaryClient;
 use crate::api::{ConfirmLedger, GetLedgerStatus};
@@ -36,8 +36,8 @@ pub(super) struct DirectoryOrigin {
     directory: PathBuf,
     /// Whether the directory is a copy that has not caught up.
     is_copy: AtomicBool,
-    /// See [`write_min_height`](super::write_min_height).
-    pub(super) min_height: u64,
+    /// See [`write_audited_head`](super::write_audited_head).
+    pub(super) audited_head: duet_ledger::AuditedHead,
 }
 
 /// Makes the stopped coordinator of `directory` treat it as a copy.
@@ -53,7 +53,7 @@ impl DirectoryOrigin {
             Err(error) if error.kind() == io::ErrorKind::NotFound => record_origin(directory).map(|()| false)?,
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        Ok(Self { directory: directory.into(), is_copy: is_copy.into(), min_height: read_min_height(directory)? })
+        Ok(Self { directory: directory.into(), is_copy: is_copy.into(), audited_head: read_audited_head(directory)? })
     }
 
     fn is_copy(&self) -> bool {

@@ -48,11 +48,19 @@ impl PrimaryState {
         let first_voidable_version = self.find_first_voidable_version();
         let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
         let missing_acks = self.acks.find_missing_acks().map(|_| "the ledger lacks acked uploads");
+        let first_unaudited_version = self.get_audited_head().next_version;
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
         let conditions =
             self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window));
         let unavailability = missing_acks.or(conditions.unavailability);
-        Conditions { is_synchronized, ledger_record, unavailability, first_voidable_version, ..conditions }
+        Conditions {
+            is_synchronized,
+            ledger_record,
+            unavailability,
+            first_voidable_version,
+            first_unaudited_version,
+            ..conditions
+        }
     }
 
     fn create_ledger_record(&self) -> LedgerRecord {

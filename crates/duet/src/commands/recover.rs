@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use duet_ledger::AuditedHead;
+use duet_protocol::Version;
 use duet_server::PrimaryClient;
 use duet_server::api::{ConfirmQuorum, GetHeight, GetReplicaStatus};
 use duet_transport::{Client, Role, Side};
@@ -42,13 +44,14 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { identity, checkpoint, trust_peer, timeout_seconds }: Arguments) -> Result<()> {
-    let audited_height = checkpoint.map(|path| read_audited_height(&identity, &path)).transpose()?;
+    let audited_head = checkpoint.map(|path| read_audited_head(&identity, &path)).transpose()?;
     let timeout = Duration::from_secs(timeout_seconds.into());
-    runtime::block_on(check_recovery(&identity, audited_height.or(trust_peer.then_some(0)), timeout))?;
+    let min_height = audited_head.map(|head| head.height).or(trust_peer.then_some(0));
+    runtime::block_on(check_recovery(&identity, min_height, timeout))?;
     let options = identity.bind_replica_directory()?;
     duet_consensus::recreate_group(&options)?;
-    if let Some(height) = audited_height {
-        duet_server::write_min_height(&options.directory, height)?;
+    if let Some(head) = audited_head {
+        duet_server::write_audited_head(&options.directory, head)?;
     }
     if duet_consensus::has_store(&options.directory) {
         duet_server::declare_restore(&options.directory)?;
@@ -57,11 +60,11 @@ pub fn run(Arguments { identity, checkpoint, trust_peer, timeout_seconds }: Argu
     Ok(())
 }
 
-/// Returns the height of the co-signed block in the audit checkpoint at `path`.
-fn read_audited_height(identity: &IdentityArguments, path: &Path) -> Result<u64> {
+/// Returns the co-signed block and version in the audit checkpoint at `path`.
+fn read_audited_head(identity: &IdentityArguments, path: &Path) -> Result<AuditedHead> {
     let (head, deployment) = (read_checkpoint(path)?, identity.config.open()?.load_deployment()?);
     head.verify(&deployment).with_context(|| format!("{} is not a checkpoint of this deployment", path.display()))?;
-    Ok(head.header.header.height)
+    Ok(AuditedHead { height: head.header.header.height, next_version: Version(head.record.version.0 + 1) })
 }
 
 /// Fails if the operator needs no recovery, or if neither operator has a ledger to continue. The other operator's ledger

@@ -338,3 +338,44 @@ async fn publication_continues_after_every_replica_of_an_acked_block_is_lost() {
         assert!(report.contains("abandoned in version 4: the blocks after block"), "{report}");
     }
 }
+
+/// The leader shows an old ledger and old models, and names the latest block as lost.
+#[tokio::test]
+async fn a_recovered_helper_continues_from_no_version_before_its_audit_checkpoint() {
+    let (directory, cluster) = start_cluster(|_| {}).await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &[Party::Leader], role));
+    let leader_nodes = [&coordinators[..], &workers].concat();
+    complete_round(&phones).await;
+    kill_nodes(&cluster, &leader_nodes);
+    back_up_nodes(&leader_nodes, "old");
+    start_nodes(&cluster, &leader_nodes);
+    assert_eq!(complete_round(&phones).await, 4);
+    run_duet(directory, "audit deployment.json --checkpoint audit.json").await;
+    phones.upload().await.unwrap();
+    tokio::time::sleep(RECORD_DELAY).await;
+
+    let helper_nodes = Vec::from_iter(cluster.list_nodes().iter().filter(|node| node.id.party == Party::Helper));
+    kill_nodes(&cluster, &helper_nodes);
+    helper_nodes.iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+    let Node { id, rpc, .. } = list_nodes(&cluster, &[Party::Helper], NodeRole::Coordinator)[0];
+    let identity = format!("--config helper/duet.toml --address {} --data-dir data/{id}", rpc.advertised);
+    run_duet(directory, &format!("recover {identity} --checkpoint audit.json")).await;
+    kill_nodes(&cluster, &leader_nodes);
+    back_up_nodes(&workers, "latest");
+    let records = list_files(&workers, duet_server::embedded::LEDGER_RECORD_FILE);
+    let contents = Vec::from_iter(records.iter().map(|path| fs::read(path).unwrap()));
+    restore_nodes(&leader_nodes, "old");
+    records.iter().zip(contents).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    cluster.start_all().unwrap();
+    wait_for_output(directory, "abandon", "The deployment continues from version 1.").await;
+    let refusal = "the audit checkpoint of `duet recover` has version 2";
+    assert_failure(directory, "abandon --approve --config helper/duet.toml", refusal).await;
+
+    kill_nodes(&cluster, &workers);
+    restore_nodes(&workers, "latest");
+    start_nodes(&cluster, &workers);
+    abandon_at_both(directory, "The deployment continues from version 2.").await;
+    assert_eq!(phones.count_updates(Version(4)).await, 4);
+}

@@ -310,6 +310,21 @@ async fn the_helper_does_not_replace_a_last_block_whose_list_it_has_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_helper_refuses_a_segment_with_more_continuations_than_tokens() {
+    let (leader, uploads) = DeviatingLeader::start().await;
+    let location = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    let relay = RelaySegment {
+        segment: Segment::new(0, [&uploads[0].request]).bytes,
+        continuations: vec![(location, Vec::new().into()); 2],
+        tokens: vec![uploads[0].token.clone()],
+        fingerprints: [].into(),
+        round: None,
+    };
+    let result = leader.worker_client.call(Side::Peer, &leader.helper_workers[0], relay, TIMEOUT).await;
+    assert_failure(result, "has 2 continuations");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_helper_keeps_the_cause_of_a_failed_sum_in_its_own_log() {
     let (mut leader, uploads) = DeviatingLeader::start().await;
     leader.commit_block(list_submissions(&uploads[..3])).await.unwrap();

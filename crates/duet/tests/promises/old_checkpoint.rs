@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::ensure;
+use duet_ledger::AuditedHead;
 use duet_local::{Node, NodeId, NodeRole};
 use duet_protocol::Party;
 use duet_server::api::{Cosign, GetHeight, LedgerStatus, PutCheckpoint};
@@ -120,7 +121,9 @@ async fn a_helper_that_has_lost_every_disk_accepts_no_ledger_from_before_its_aud
     leader.cluster.lose_disks(Party::Helper, &[NodeRole::Coordinator, NodeRole::Worker]);
     let ([_, helper], nodes) = (get_coordinators(&leader.cluster), &leader.cluster.nodes);
     nodes.kill(helper.id).unwrap();
-    duet_server::write_min_height(&helper.data_directory, leader.ledger.get_chain().get_height()).unwrap();
+    let chain = leader.ledger.get_chain();
+    let head = AuditedHead { height: chain.get_height(), next_version: chain.get_next_version() };
+    duet_server::write_audited_head(&helper.data_directory, head).unwrap();
     let admin = nodes.get_admin(Party::Helper).unwrap();
     for has_file in [true, false] {
         nodes.start(helper.id).unwrap();
@@ -134,11 +137,24 @@ async fn a_helper_that_has_lost_every_disk_accepts_no_ledger_from_before_its_aud
         // Another coordinator has the height only in its ledger.
         if has_file {
             nodes.kill(helper.id).unwrap();
-            duet_server::write_min_height(&helper.data_directory, 0).unwrap();
+            duet_server::write_audited_head(&helper.data_directory, AuditedHead::default()).unwrap();
         }
     }
     let checkpoint = leader.ledger.get_chain().get_checkpoint().clone();
     leader.call_primary(PutCheckpoint { checkpoint, pending: None }).await.unwrap();
+}
+
+/// A leader can extend an old ledger to any height while the helper approves an abandonment of blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_helper_continues_no_ledger_that_has_the_audited_height_but_lacks_the_audited_version() {
+    let (mut leader, uploads) = DeviatingLeader::start().await;
+    let [_, helper] = get_coordinators(&leader.cluster);
+    leader.cluster.nodes.kill(helper.id).unwrap();
+    let head = AuditedHead { height: leader.ledger.get_chain().get_height(), next_version: duet_protocol::Version(2) };
+    duet_server::write_audited_head(&helper.data_directory, head).unwrap();
+    leader.cluster.nodes.start(helper.id).unwrap();
+    let error = leader.commit_block(list_submissions(&uploads[..3])).await.unwrap_err().to_string();
+    assert!(error.contains("the audit checkpoint of `duet recover` has version 1"), "{error}");
 }
 
 mod known_issues {

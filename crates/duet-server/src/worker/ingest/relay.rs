@@ -38,6 +38,13 @@ impl Ingest {
         self: Arc<Self>,
         RelaySegment { segment, continuations, tokens, fingerprints, round }: RelaySegment,
     ) -> Result<Result<Vec<Result<HelperMessage, Failure>>, Failure>> {
+        // Each continuation allocates the levels of one upload, and the admission counts the tokens.
+        ensure!(
+            continuations.len() <= tokens.len(),
+            "the segment has {} continuations, expected at most one for each of its {} tokens",
+            continuations.len(),
+            tokens.len()
+        );
         let _slot = match self.admission.admit_relay(tokens.len()) {
             Ok(slot) => slot,
             Err(failure) => return Ok(Err(failure)),
