@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Error, ParameterOptions, Parameters, UploadId, Version, VersionRecord, hash_value};
 
-/// The first byte of an encoded [`UpdatePart`] without a rescaling, of one with it, and of one that removes tracks.
+/// The first byte of an encoded [`UpdatePart`] without a rescaling, of one with it, of one that removes tracks, and
+/// of one that replaces a shard with removed tracks.
 const PART_FORMAT_VERSION: u8 = 1;
 const RESCALED_PART_FORMAT_VERSION: u8 = 2;
 const REMOVAL_PART_FORMAT_VERSION: u8 = 3;
+const REPLACEMENT_PART_FORMAT_VERSION: u8 = 4;
 
 /// What a version's record says about the operators' own changes. It has the default value until they make one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -197,7 +199,7 @@ pub struct UpdatePart {
     pub rows: Vec<(u32, Row)>,
     /// If a restore has it, the rows keep their counts, and the values are rescaled to those.
     pub rescaling: Option<Rescaling>,
-    /// The ascending indices of the rows that a catalog update marks as removed. Such a part has nothing else.
+    /// The ascending indices of the rows that the part marks as removed. Such a part has no rescaling.
     pub removed_rows: Vec<u32>,
 }
 
@@ -205,7 +207,10 @@ impl UpdatePart {
     /// Returns the bytes that workers store. The indices must be ascending.
     pub fn encode(&self) -> Vec<u8> {
         match self.rescaling {
-            _ if !self.removed_rows.is_empty() => borsh::to_vec(&(REMOVAL_PART_FORMAT_VERSION, &self.removed_rows)),
+            _ if !self.removed_rows.is_empty() => match self.rows.is_empty() {
+                true => borsh::to_vec(&(REMOVAL_PART_FORMAT_VERSION, &self.removed_rows)),
+                false => borsh::to_vec(&(REPLACEMENT_PART_FORMAT_VERSION, &self.rows, &self.removed_rows)),
+            },
             None => borsh::to_vec(&(PART_FORMAT_VERSION, &self.rows)),
             Some(rescaling) => borsh::to_vec(&(RESCALED_PART_FORMAT_VERSION, rescaling, &self.rows)),
         }
@@ -224,16 +229,20 @@ impl UpdatePart {
             [REMOVAL_PART_FORMAT_VERSION, fields @ ..] => {
                 Self { removed_rows: borsh::from_slice(fields)?, ..Self::default() }
             }
+            [REPLACEMENT_PART_FORMAT_VERSION, fields @ ..] => {
+                let (rows, removed_rows) = borsh::from_slice(fields)?;
+                Self { rows, rescaling: None, removed_rows }
+            }
             _ => {
                 return fail(format!(
-                    "an operator update has no format version from 1 to {REMOVAL_PART_FORMAT_VERSION}"
+                    "an operator update has no format version from 1 to {REPLACEMENT_PART_FORMAT_VERSION}"
                 ));
             }
         };
-        let mut indices = part.rows.iter().map(|row| row.0).chain(part.removed_rows.iter().copied());
-        if !indices.clone().is_sorted_by(|left, right| left < right)
-            || !indices.all(|index| shard_rows.contains(&index))
-        {
+        let are_valid = |indices: &[u32]| {
+            indices.is_sorted_by(|left, right| left < right) && indices.iter().all(|index| shard_rows.contains(index))
+        };
+        if !are_valid(&Vec::from_iter(part.rows.iter().map(|row| row.0))) || !are_valid(&part.removed_rows) {
             return fail(format!("the rows of an operator update must be ascending and in {shard_rows:?}"));
         }
         Ok(part)

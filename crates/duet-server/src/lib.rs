@@ -23,6 +23,7 @@ mod ownership;
 mod primary;
 mod record_page;
 mod segment;
+mod serving_shard;
 mod stall;
 mod worker;
 

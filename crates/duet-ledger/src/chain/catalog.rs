@@ -33,7 +33,7 @@ pub(super) struct CatalogState {
 }
 
 impl CatalogState {
-    /// Lets the recent removals be repeated, because an abandonment can lose statuses or parts.
+    /// Lets the recent removals be repeated, because an abandonment can lose the parts of an unpublished one.
     pub(super) fn forget_removals(&mut self) {
         Arc::make_mut(&mut self.recent).retain(|update| update.change.count_removed_rows() == 0);
     }

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::{ROW_BYTES, Row};
 use duet_ledger::{BlobId, Manifest};
+use duet_model::TrackStatus;
 use duet_protocol::{Digest, Geometry, Parameters, UpdateOrigin, Version, VersionRecord, hash_bytes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
 use crate::api::GetLedgerStatus;
+use crate::serving_shard::split_serving_shard;
 
 /// The most bytes of shards that are held or in transit, unless two shards are larger.
 const MAX_TRANSFER_BYTES: usize = 128 << 20;
@@ -65,6 +67,20 @@ impl ModelReader {
         }
         rows.resize(indices.len(), [0; _]);
         Ok(rows)
+    }
+
+    /// Returns the removed rows among `indices`. Only the latest two versions have the files for that.
+    pub(super) async fn list_removed_rows(&self, indices: Range<u32>) -> Result<Vec<u32>> {
+        let (geometry, mut removed_rows) = (self.get_geometry(), Vec::new());
+        for shard_index in geometry.find_shards(indices.clone()) {
+            let id = self.manifest.list_serving_shards(self.record.version).nth(shard_index as usize);
+            let bytes = self.admin.download_blob(id.context("the version has no serving shards")?).await?;
+            let range = geometry.get_shard_rows(shard_index);
+            let (rows, _) = split_serving_shard(&bytes, range.len())?;
+            let removed = range.zip(rows).filter(|(_, row)| TrackStatus::decode(row.get_status()).is_removed());
+            removed_rows.extend(removed.map(|(index, _)| index).filter(|index| indices.contains(index)));
+        }
+        Ok(removed_rows)
     }
 
     /// Returns the rows of each shard in order.

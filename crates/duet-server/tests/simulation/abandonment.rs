@@ -251,7 +251,8 @@ async fn run_abandonments(
             Ok(shards) => shards.into_iter().map(|(_, rows)| rows).collect(),
             Err(_) => indices.iter().map(|index| vec![[1; _]; get_rows(*index).len()]).collect(),
         };
-        let restore = admin.prepare_abandonment(files.clone(), indices.iter().copied().zip(shards.clone()).collect());
+        let restore =
+            admin.prepare_abandonment(files.clone(), indices.iter().copied().zip(shards.clone()).collect(), &[].into());
         let approval = Approval { sequence_number: status.agreed_count, change: restore.get_change().clone() };
         for ((index, hash), rows) in approval.get_update().unwrap().parts.into_iter().zip(shards) {
             checkers.lock().losses.as_mut().unwrap().parts.insert(hash, get_rows(index).zip(rows).collect());

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use duet_config::files;
 use duet_ledger::Abandonment;
 use duet_model::{LANE_COUNT, Row};
 use duet_protocol::{Deployment, IndexSet, Parameters};
@@ -13,6 +14,7 @@ use duet_training::model_file::EmbeddingFile;
 
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
+use crate::row_list::parse_selection;
 use crate::runtime;
 
 /// Show the data of which neither operator has a copy, and continue without it
@@ -31,6 +33,10 @@ pub struct Arguments {
     /// that has each shard]
     #[arg(long, value_name = "FILE")]
     rows_from: Option<PathBuf>,
+    /// A list of every removed row, such as 7,100-199, which may be empty. It is required if the files that show which tracks
+    /// of a lost shard are removed are lost too
+    #[arg(long, value_name = "FILE")]
+    removed_rows_file: Option<PathBuf>,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -69,7 +75,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     Some(path) if !indices.is_empty() => read_shards(path, &deployment, &parameters, &indices)?,
                     _ => download_shards(&admin, &indices).await?,
                 };
-                let parts = admin.prepare_abandonment(files, indices.into_iter().zip(shards).collect());
+                let removed_rows =
+                    find_removed_rows(&admin, &parameters, &indices, arguments.removed_rows_file.as_deref()).await?;
+                let parts = admin.prepare_abandonment(files, indices.into_iter().zip(shards).collect(), &removed_rows);
                 (create_approval(&status, parts.get_change().clone())?, Some(parts))
             }
         };
@@ -86,6 +94,35 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         report_outcome(&admin, &approval).await
     })
+}
+
+/// Returns the removed rows of the shards with `indices`: from the workers, and where those lack them from the list at `path`.
+async fn find_removed_rows(
+    admin: &Admin,
+    parameters: &Parameters,
+    indices: &BTreeSet<u32>,
+    path: Option<&Path>,
+) -> Result<BTreeSet<u32>> {
+    let read_list = |path: &Path| parse_selection(&files::read_text(path)?, parameters.catalog_rows as usize);
+    let (selection, mut removed_rows) = (path.map(read_list).transpose()?, BTreeSet::new());
+    for &index in indices {
+        match (admin.download_removed_rows(index).await, &selection) {
+            (Ok(rows), _) => removed_rows.extend(rows),
+            (Err(_), Some(selection)) => {
+                removed_rows.extend(parameters.get_shard_rows(index).filter(|&row| selection[row as usize]));
+            }
+            (Err(error), None) => {
+                return Err(error.context(format!(
+                    "no readable file shows which tracks of shard {index} are removed; give --removed-rows-file with every \
+                     row that `duet catalog remove` has removed, or with an empty file if there is none"
+                )));
+            }
+        }
+    }
+    if !removed_rows.is_empty() {
+        println!("{} tracks of these shards stay removed.", removed_rows.len());
+    }
+    Ok(removed_rows)
 }
 
 /// Returns the rows of the shards with `indices` from the retained versions.

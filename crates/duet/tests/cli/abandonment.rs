@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use duet_client::{ErrorCode, MemoryStorage, Phone, Rating, Version};
 use duet_config::get_party_name;
 use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
-use duet_model::{COUNT_LANE, Rule};
+use duet_model::{COUNT_LANE, Rule, TrackStatus};
 use duet_protocol::{OutcomeQuery, Party, Request, Round};
 use rand::SeedableRng;
 use tempfile::TempDir;
@@ -240,6 +240,39 @@ async fn a_lost_shard_returns_to_a_retained_version_and_its_round_keeps_its_uplo
     assert_eq!(complete_round(&phones).await, 3 + 2);
     let report = run_duet(directory, "audit deployment.json").await;
     assert!(report.contains("abandoned in version 3: the preceding rows of shards 0,"), "{report}");
+}
+
+#[tokio::test]
+async fn the_removed_tracks_of_a_lost_shard_stay_removed() {
+    for (prefixes, needs_list) in [
+        (&["shard-2-0-"][..], false),
+        (&["shard-2-0-", "serving-2-0-"], false),
+        (&["shard-2-0-", "serving-2-0-", "serving-1-0-"], true),
+    ] {
+        let (directory, cluster) = start_cluster(|_| {}).await;
+        let (directory, phones) = (directory.path(), open_phones(directory.path()));
+        for rows in ["5,1999", "7"] {
+            run_duet(directory, &format!("catalog remove --rows {rows} --config leader/duet.toml")).await;
+        }
+        wait_for_version(&cluster, 2).await;
+        delete_copies(&cluster, prefixes);
+        wait_for_output(directory, "abandon", "Lost: shards 0 of version 2").await;
+        let mut command = String::from("abandon --approve");
+        if needs_list {
+            assert_failure(directory, "abandon --approve --config leader/duet.toml", "give --removed-rows-file").await;
+            fs::write(directory.join("removed.txt"), "5\n7\n1999\n").unwrap();
+            command += " --removed-rows-file removed.txt";
+        }
+        for party in PARTIES.map(get_party_name) {
+            let output = run_duet(directory, &format!("{command} --config {party}/duet.toml")).await;
+            assert!(output.contains("2 tracks of these shards stay removed."), "{output}");
+        }
+        let mut phone = phones.open_phone(MemoryStorage::default());
+        phone.raise_min_version(Version(3)).await.unwrap();
+        let rows = phone.fetch_rows(&[5, 6, 7, 1999]).await.unwrap().rows;
+        let are_removed = rows.iter().map(|row| TrackStatus::from_fetched_row(&row.unwrap()).is_removed());
+        assert!(are_removed.eq([true, false, true, true]), "prefixes={prefixes:?}");
+    }
 }
 
 #[tokio::test]

@@ -11,8 +11,8 @@ use duet_model::{GramSums, GuardState, Rule, TrackStatus};
 use duet_protocol::{Geometry, Round, UpdatePart};
 
 use super::shard::{ComputedShard, ShardUpdater, encode_blobs};
+use crate::serving_shard::split_serving_shard;
 use crate::worker::compute::{Compute, Priority};
-use crate::worker::fetch::split_serving_shard;
 
 /// The first rows of a new shard.
 #[derive(Default)]

@@ -15,7 +15,7 @@ use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Versio
 
 use super::fingerprint::Fingerprint;
 use crate::monitor::WorkerMetrics;
-use crate::worker::fetch::split_serving_shard;
+use crate::serving_shard::split_serving_shard;
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::storage::Storage;
 use crate::worker::{Identity, Shared};

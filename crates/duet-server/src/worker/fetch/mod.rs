@@ -23,7 +23,6 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 pub(crate) use self::finality::VersionResolver;
 pub(crate) use self::loader::TableLoader;
 use self::scanner::ScanQueue;
-pub(super) use self::table::split_serving_shard;
 pub(crate) use self::tables::{RowCopy, ServingTables};
 use crate::Failure;
 use crate::api::FetchShares;

@@ -15,6 +15,7 @@ use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, RwLock};
 
+use crate::serving_shard::split_serving_shard;
 use crate::worker::compute::{Compute, Priority};
 
 /// The serving table of one version, complete or not.
@@ -222,14 +223,6 @@ impl Shard {
             || encode_rows(std::hint::black_box(&bytes).chunks_exact(ROW_BYTES).zip(self.rows.clone()).map(derive_row));
         Ok((derive_rows().into(), hash_bytes(&derive_rows())))
     }
-}
-
-/// Returns the `row_count` rows of a serving shard, and the bytes of the guard's state.
-pub(in crate::worker) fn split_serving_shard(bytes: &[u8], row_count: usize) -> Result<(&[ServingRow], &[u8])> {
-    let parts = bytes.split_at_checked(row_count * SERVING_ROW_BYTES);
-    let (rows, trailer) =
-        parts.with_context(|| format!("a serving shard has {} bytes, too few for {row_count} rows", bytes.len()))?;
-    Ok((bytemuck::cast_slice(rows), trailer))
 }
 
 fn encode_rows(rows: impl Iterator<Item = ServingRow>) -> Vec<u8> {
