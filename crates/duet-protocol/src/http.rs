@@ -15,6 +15,8 @@ pub const FETCH_PATH: &str = "/v2/fetch";
 pub const PAGES_PATH: &str = "/v2/pages";
 /// `GET`: the newest [`SignedIndex`](crate::SignedIndex) in JSON. With `/HASH` appended: the public part that has this hash.
 pub const INDEX_PATH: &str = "/v2/index";
+/// `GET` with `/VERSION` appended returns the [removals](crate::SignedRemoval) after the index of that version.
+pub const REMOVALS_PATH: &str = "/v2/removals";
 /// `POST` an upload [`Request`](crate::Request) with a bearer token: an encoded [`Ack`](crate::Ack).
 pub const UPLOAD_PATH: &str = "/v2/upload";
 /// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: an encoded [`Ack`](crate::Ack).

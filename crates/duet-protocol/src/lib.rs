@@ -24,6 +24,7 @@ mod operator_update;
 mod outcome;
 mod parameter_options;
 mod record;
+mod removal;
 mod request;
 mod sealing;
 mod shared_tree;
@@ -51,6 +52,7 @@ pub use operator_update::{MutableParameters, OperatorChanges, OperatorUpdate, Up
 pub use outcome::*;
 pub use parameter_options::ParameterOptions;
 pub use record::{BlockHeader, CosignedHeader, ListSummary, SignedVersion, VersionRecord, decode_list, encode_list};
+pub use removal::{MAX_REMOVAL_BYTES, RemovedRows, SignedRemoval};
 pub use request::{LegacyUpload, Request, RequestHeader, RequestKind};
 pub use sealing::{Day, OpeningKey, SealingKey, SealingKeys};
 pub use shared_tree::TreeId;

@@ -1,9 +1,9 @@
-//! Single attempts to read an index: its record, its public part and its pages.
+//! Single attempts to read an index: its record, its public part, the removals after it and its pages.
 
 use bytes::Bytes;
 use duet_model::{Page, PublicIndex};
 use duet_protocol::http::INDEX_PATH;
-use duet_protocol::{IndexRecord, SignedIndex, Version};
+use duet_protocol::{IndexRecord, MAX_REMOVAL_BYTES, RemovedRows, SignedIndex, SignedRemoval, Version};
 
 use super::exchange::Traffic;
 use super::{AttemptOptions, Connection, SealedFetch, Worker};
@@ -29,6 +29,12 @@ impl Connection {
     pub async fn get_public_index(&self, worker: &Worker, record: &IndexRecord) -> Result<(PublicIndex, Bytes), Error> {
         let body = self.get_resource(worker, &record.get_public_path(), PublicIndex::MAX_SIZE_BYTES).await?;
         Ok((record.open_public_part(&body).map_err(|cause| worker.reject_response(cause))?, body))
+    }
+
+    /// Asks once for the rows that both operators have removed after `index_version`.
+    pub async fn get_removed_rows(&self, worker: &Worker, index_version: Version) -> Result<RemovedRows, Error> {
+        let body = self.get_resource(worker, &SignedRemoval::get_path(index_version), MAX_REMOVAL_BYTES).await?;
+        SignedRemoval::open_all(self.get_deployment(), &body).map_err(|cause| worker.reject_response(cause))
     }
 
     /// Sends a page fetch once, and returns its verified pages. After [`Error::InvalidResponse`], `fetch` must not be reused.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use duet_model::{Library, OwnTracks, Page, PublicIndex, RatingSessions, TrackCache};
-use duet_protocol::{IndexRecord, MutableParameters, Payload};
+use duet_protocol::{IndexRecord, MutableParameters, Payload, RemovedRows};
 use tokio::time::Instant;
 
 use super::home_screen::StoredCache;
@@ -27,6 +27,8 @@ struct Candidates {
     changed_parameters: Option<MutableParameters>,
     own: OwnTracks,
     pages: Vec<Page>,
+    /// The rows that were removed after the index, in ascending order.
+    removed_rows: Vec<u32>,
 }
 
 impl Phone {
@@ -58,7 +60,7 @@ impl Phone {
         let sessions = RatingSessions::new(&participation, ratings);
         let library = Arc::new(sessions.select_library(ratings));
         let mut attempt_count = 1;
-        let Candidates { record, public, public_part, changed_parameters, own, pages } = loop {
+        let Candidates { record, public, public_part, changed_parameters, own, pages, removed_rows } = loop {
             match self.fetch_candidates(&library, public_part.clone()).await {
                 Err(Error::ReplacedIndex(_)) if attempt_count < MAX_ATTEMPT_COUNT => attempt_count += 1,
                 result => break result?,
@@ -73,7 +75,7 @@ impl Phone {
                 index_version: record.version,
                 refresh_unix_seconds,
                 changed_parameters,
-                tracks: TrackCache::new(&public, own, &pages, &ratings, sessions),
+                tracks: TrackCache::new(&public, own, &pages, &ratings, sessions).exclude_rows(&removed_rows),
                 public_part: Payload(public_part),
             })
         };
@@ -100,6 +102,7 @@ impl Phone {
             _ => error,
         };
         let (public, public_part) = self.load_public_index(&record, supplied_part).await.map_err(convert_error)?;
+        let removed_rows = self.get_removed_rows(&record).await.map_err(convert_error)?;
         let rated_rows = Vec::from_iter(library.get_ratings().iter().map(|rating| rating.row));
         let (fetched, _) = self.fetch_rows_and_tree(&rated_rows).await?;
         if fetched.change_count != record.change_count {
@@ -113,7 +116,15 @@ impl Phone {
         let own = run_blocking(move || Ok(selecting_public.locate_tracks(&settings, &library, &rows))).await?;
         wait_for_deadline(send_at).await;
         let pages = self.fetch_pages(&record, &own.page_indices).await.map_err(convert_error)?;
-        Ok(Candidates { record, public, public_part, changed_parameters: fetched.changed_parameters, own, pages })
+        Ok(Candidates {
+            record,
+            public,
+            public_part,
+            changed_parameters: fetched.changed_parameters,
+            own,
+            pages,
+            removed_rows,
+        })
     }
 
     /// Returns a record that is at least as new as any that this phone has seen, and stores its version.
@@ -131,6 +142,17 @@ impl Phone {
             change.await?;
         }
         Ok(record)
+    }
+
+    /// Returns the rows that were removed after the index of `record`. No later fetch gets a version that still has them.
+    async fn get_removed_rows(&mut self, record: &IndexRecord) -> Result<Vec<u32>, Error> {
+        let connection = &self.connection;
+        let get_rows = |worker| async move { connection.get_removed_rows(&worker, record.version).await };
+        let RemovedRows { rows, version } = self.retry_attempt(None, get_rows).await?;
+        if !rows.is_empty() {
+            self.raise_min_version(version).await?;
+        }
+        Ok(rows)
     }
 
     async fn load_public_index(

@@ -66,7 +66,7 @@ impl Pipeline {
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), &aggregator));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
-        let index = Arc::new(IndexService::new(shared, tables.clone()));
+        let index = Arc::new(IndexService::new(shared, storage.clone(), tables.clone()));
         let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
         let session = Arc::new(PrimarySession::new(
             shared,

@@ -32,7 +32,7 @@ fn format_command(cluster: &LocalCluster, party: Party, arguments: &str) -> Stri
 }
 
 /// Writes the embeddings of `row_count` random tracks.
-fn write_tracks(directory: &Path, name: &str, row_count: usize, seed: u64) {
+pub fn write_tracks(directory: &Path, name: &str, row_count: usize, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let draw_row = |_| std::array::from_fn(|lane| if lane < DIMENSION { rng.random_range(-99..100) } else { 0 });
     let rows: Vec<Row> = (0..row_count).map(draw_row).collect();
@@ -58,14 +58,15 @@ async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expire
     let run = async |arguments: &str| run_duet(path, &format_command(&cluster, Party::Leader, arguments)).await;
     let phones = Phones::open(path).remove_send_limit();
     let (mut phone, ratings) = (phones.open_phone(MemoryStorage::default()), [Rating { row: 1001, value: 5.0 }]);
-    let mut list_recommended_rows = async || {
-        phone.refresh_cache(&ratings, None).await.unwrap();
+    let mut list_recommended_rows = async |min_index_version| {
+        let has_index = async || phone.refresh_cache(&ratings, None).await.unwrap().index_version >= min_index_version;
+        wait_until("the index is built", has_index).await;
         let cached = collect_rows(&phone.get_home_screen().recommend_tracks(&[], &[], 2000).unwrap());
         let fetched = phone.recommend(&[], &Vec::from_iter(900..1200), 2000).await.unwrap();
         assert!(collect_rows(&fetched).range(1000..).eq(cached.range(1000..)));
         cached
     };
-    assert_eq!(list_recommended_rows().await, (0..ASSIGNED_ROW_COUNT).collect());
+    assert_eq!(list_recommended_rows(Version(0)).await, (0..ASSIGNED_ROW_COUNT).collect());
 
     let mut earlier_phone = phones.prepare_upload().await;
     write_tracks(path, "new.npy", 100, 1);
@@ -74,12 +75,12 @@ async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expire
     assert!(run("status").await.contains("2000 rows, 900 unassigned"));
     let mut expected = BTreeSet::from_iter(0..1100);
     // The pages omit a track that has neither a rater nor a seed, so only the seeded ones must all be there.
-    let recommended = list_recommended_rows().await;
+    let recommended = list_recommended_rows(Version(1)).await;
     assert!(recommended.is_subset(&expected) && recommended.range(1000..).count() == 100);
 
     assert_eq!(run("catalog remove --rows 5,1001,1020-1029").await, "");
     expected.retain(|row| ![5, 1001].contains(row) && !(1020..1030).contains(row));
-    let recommended = list_recommended_rows().await;
+    let recommended = list_recommended_rows(Version(1)).await;
     assert!(recommended.is_subset(&expected) && recommended.range(1000..).count() == 89);
     assert_eq!(admin.get_head().await.unwrap().unwrap().record.version, Version(2));
 
@@ -100,6 +101,38 @@ async fn added_tracks_are_recommended_removed_ones_are_not_and_no_session_expire
     for line in ["version 1, add 100 tracks from row 1000 on", "version 2, remove 12 tracks", "their rows: 112 "] {
         assert!(report.contains(line), "expected {line:?} in {report}");
     }
+}
+
+#[tokio::test]
+async fn an_index_from_before_catalog_updates_serves_refreshes_without_the_removed_tracks() {
+    let (directory, cluster) = start_cluster(Rule::Ranking).await;
+    let path = directory.path();
+    let run = async |arguments: &str| run_duet(path, &format_command(&cluster, Party::Leader, arguments)).await;
+    let phones = Phones::open(path).remove_send_limit();
+    let mut phone = phones.open_phone(MemoryStorage::default());
+    write_tracks(path, "new.npy", 200, 1);
+    for command in ["catalog remove --rows 998-999", "catalog add new.npy", "catalog remove --rows 997,1199"] {
+        run(command).await;
+    }
+    let (connection, worker) = (&phones.connection, phones.connection.choose_worker(None).await.unwrap());
+    for (index_version, expected) in [(0, &[997, 998, 999, 1199][..]), (1, &[997, 1199]), (2, &[997, 1199]), (3, &[])] {
+        assert_eq!(connection.get_removed_rows(&worker, Version(index_version)).await.unwrap().rows, expected);
+    }
+    let has_seeds = async || phone.refresh_cache(&[], None).await.unwrap().index_version >= Version(2);
+    wait_until("the index has the added tracks", has_seeds).await;
+
+    // A refresh races with the build, so the removals continue until one gets the earlier index.
+    let (mut removed_row, mut version) = (999, Version(3));
+    wait_until("a refresh precedes the build", async || {
+        (removed_row, version) = (removed_row + 1, Version(version.0 + 1));
+        run(&format!("catalog remove --rows {removed_row}")).await;
+        let info = phone.refresh_cache(&[Rating { row: removed_row, value: 5.0 }], None).await.unwrap();
+        let cached = collect_rows(&phone.get_home_screen().recommend_tracks(&[], &[], 2000).unwrap());
+        assert_eq!(Vec::from_iter(cached.range(997..).copied()), Vec::from_iter(removed_row + 1..1199));
+        assert_eq!(phone.get_min_version().await.unwrap(), version);
+        info.index_version < version
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -46,6 +46,12 @@ impl TrackCache {
         Self { tracks, sessions, omitted_rows }
     }
 
+    /// Returns the cache without the tracks in `rows`, which are ascending.
+    pub fn exclude_rows(mut self, rows: &[u32]) -> Self {
+        self.tracks.retain(|(entry, _)| rows.binary_search(&entry.row).is_err());
+        self
+    }
+
     /// Selects from those of `ratings` whose tracks are in the cache. Unchanged ratings give the library of the refresh.
     pub fn select_library(&self, ratings: &[Rating]) -> Library {
         let is_usable = |rating: &Rating| {

@@ -118,7 +118,7 @@ impl IndexBuilder {
         ) {
             IndexState::Current | IndexState::Unused => return,
             _ if failure_count > 0 => RETRY_DELAY + build_time * (failure_count - 1).min(PAUSE_FACTOR),
-            IndexState::Missing => Duration::ZERO,
+            IndexState::Missing | IndexState::BeforeCatalogUpdate => Duration::ZERO,
             IndexState::Outdated => {
                 let max_cpu_time = BASE_CPU_TIME + CPU_TIME_PER_ROW * parameters.catalog_rows;
                 MIN_PAUSE.max(build_time.min(max_cpu_time) * PAUSE_FACTOR)

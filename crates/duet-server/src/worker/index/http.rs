@@ -1,4 +1,4 @@
-//! The routes from which anyone can read the record and the public part of an index.
+//! The routes from which anyone can read the record and the public part of an index, and the removals after it.
 
 use std::sync::Arc;
 
@@ -8,16 +8,20 @@ use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use duet_protocol::http::{ErrorCode, INDEX_PATH};
-use duet_protocol::{Digest, SignedIndex, hash_bytes};
+use bytes::Bytes;
+use duet_protocol::http::{ErrorCode, INDEX_PATH, REMOVALS_PATH};
+use duet_protocol::{Digest, SignedIndex, Version, VersionRecord, hash_bytes};
 use duet_transport::Side;
 
+use super::removals::{RemovalReader, get_update_version};
 use super::replication::IndexReplicator;
 use super::schedule::{IndexState, classify_index};
 use super::store::IndexStore;
 use crate::Failure;
 use crate::worker::admission::AdmissionControl;
 use crate::worker::fetch::ServingTables;
+use crate::worker::https::parse_number;
+use crate::worker::storage::Storage;
 use crate::worker::view::View;
 use crate::worker::{Identity, Shared};
 
@@ -31,11 +35,13 @@ pub(super) struct IndexApi {
     tables: Arc<ServingTables>,
     store: Arc<IndexStore>,
     replicator: Arc<IndexReplicator>,
+    removals: RemovalReader,
 }
 
 impl IndexApi {
     pub(super) fn new(
         shared: &Shared,
+        storage: Arc<Storage>,
         tables: Arc<ServingTables>,
         store: Arc<IndexStore>,
         replicator: Arc<IndexReplicator>,
@@ -47,6 +53,7 @@ impl IndexApi {
             tables,
             store,
             replicator,
+            removals: RemovalReader::new(shared.uplink.clone(), storage),
         }
     }
 
@@ -54,15 +61,29 @@ impl IndexApi {
         Router::new()
             .route(INDEX_PATH, get(get_record))
             .route(&format!("{INDEX_PATH}/{{hash}}"), get(get_public_part))
+            .route(&format!("{REMOVALS_PATH}/{{version}}"), get(get_removals))
             .with_state(self.clone())
+    }
+
+    fn get_latest_record(&self) -> Result<VersionRecord, Failure> {
+        Ok(self.tables.get_announced_version().ok_or_else(create_pending_failure)?.record)
+    }
+
+    async fn read_removals(&self, index_version: Version, latest: &VersionRecord) -> Result<Bytes, Failure> {
+        if get_update_version(latest) <= index_version {
+            return Ok(Bytes::new());
+        }
+        let _permit = self.admission.admit_public_read().await?;
+        self.removals.read_removals(index_version, latest).await.map_err(|error| {
+            tracing::debug!(%index_version, error = format!("{error:#}"), "cannot read the removals after an index");
+            Failure::new(ErrorCode::NotFound, format!("the removals after version {index_version} are unavailable"))
+        })
     }
 }
 
 /// A worker without a usable index asks its neighbors, because a load balancer does not know the roles.
 async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoResponse, Failure> {
-    let create_pending_failure =
-        || Failure::new(ErrorCode::UnknownVersion, "the operators are still building the index");
-    let latest = api.tables.get_announced_version().ok_or_else(create_pending_failure)?.record;
+    let latest = api.get_latest_record()?;
     let classify = |signed: &Option<SignedIndex>| {
         classify_index(api.identity.deployment.get_parameters(), &latest, signed.as_ref().map(|signed| &signed.record))
     };
@@ -80,8 +101,26 @@ async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoRespons
             Err(Failure::new(ErrorCode::NoIndex, detail))
         }
         IndexState::Missing => Err(create_pending_failure()),
-        IndexState::Outdated | IndexState::Current => Ok(([(header::CACHE_CONTROL, "no-store")], Json(newest))),
+        IndexState::BeforeCatalogUpdate | IndexState::Outdated | IndexState::Current => {
+            let signed = newest.expect("only a missing index is absent");
+            // Without the removals a phone must wait for the next index.
+            api.read_removals(signed.record.version, &latest).await.map_err(|_| create_pending_failure())?;
+            Ok(([(header::CACHE_CONTROL, "no-store")], Json(signed)))
+        }
     }
+}
+
+async fn get_removals(
+    State(api): State<Arc<IndexApi>>,
+    Path(version): Path<String>,
+    head: Parts,
+) -> Result<impl IntoResponse, Failure> {
+    let bytes = api.read_removals(Version(parse_number(&version)?), &api.get_latest_record()?).await?;
+    Ok(([(header::CACHE_CONTROL, "no-store")], api.admission.admit_response(head.extensions.get(), bytes)?))
+}
+
+fn create_pending_failure() -> Failure {
+    Failure::new(ErrorCode::UnknownVersion, "the operators are still building the index")
 }
 
 async fn get_public_part(

@@ -8,6 +8,7 @@ mod entries;
 mod fetch;
 mod http;
 mod loaded;
+mod removals;
 mod replication;
 mod schedule;
 mod store;
@@ -29,6 +30,7 @@ use self::schedule::{IndexState, classify_index};
 use self::store::IndexStore;
 use super::fetch::ServingTables;
 use super::keyring::Token;
+use super::storage::Storage;
 use super::view::{View, wait_for_value};
 use super::{Identity, Shared};
 use crate::Failure;
@@ -54,7 +56,7 @@ pub(crate) struct IndexService {
 }
 
 impl IndexService {
-    pub(crate) fn new(shared: &Shared, tables: Arc<ServingTables>) -> Self {
+    pub(crate) fn new(shared: &Shared, storage: Arc<Storage>, tables: Arc<ServingTables>) -> Self {
         let store = Arc::new(IndexStore::new(shared));
         let replicator = Arc::new(IndexReplicator::new(shared, store.clone()));
         let source = Arc::new(EntrySource::new(shared, tables.clone(), store.clone()));
@@ -69,7 +71,7 @@ impl IndexService {
                 replicator.clone(),
             )),
             fetcher: Arc::new(PageFetcher::new(shared, store.clone())),
-            api: Arc::new(IndexApi::new(shared, tables.clone(), store.clone(), replicator.clone())),
+            api: Arc::new(IndexApi::new(shared, storage, tables.clone(), store.clone(), replicator.clone())),
             tables,
             store,
             source,
@@ -85,7 +87,7 @@ impl IndexService {
             .merge(self.source.create_router())
     }
 
-    /// Returns the routes of the record and the public part.
+    /// Returns the routes of the record, the public part and the removals.
     pub(crate) fn create_http_router<S: Clone + Send + Sync + 'static>(&self) -> axum::Router<S> {
         self.api.create_router()
     }

@@ -3,6 +3,8 @@
 use duet_model::Rule;
 use duet_protocol::{IndexRecord, Parameters, VersionRecord};
 
+use super::removals::get_update_version;
+
 /// A young model changes quickly, so its index is replaced once the model has had this fraction more rounds.
 const GROWTH_DIVISOR: u64 = 4;
 
@@ -11,8 +13,10 @@ const GROWTH_DIVISOR: u64 = 4;
 pub(super) enum IndexState {
     /// The rule in force has no index.
     Unused,
-    /// There is none, or it precedes a restore, a change of the parameters or a catalog update.
+    /// There is none, or it precedes a restore or a change of the parameters.
     Missing,
+    /// It serves phones together with the later removals, and its successor is due at once.
+    BeforeCatalogUpdate,
     /// It still serves phones, but its successor is due.
     Outdated,
     Current,
@@ -24,10 +28,10 @@ pub(super) fn classify_index(
     index: Option<&IndexRecord>,
 ) -> IndexState {
     let settings = first_parameters.apply_changes(latest.changes.parameters).learning;
-    let min_version = latest.catalog.map(|catalog| catalog.last_version).unwrap_or_default();
-    match index.filter(|index| index.change_count >= latest.changes.change_count && index.version >= min_version) {
+    match index.filter(|index| index.change_count >= latest.changes.change_count) {
         _ if settings.rule != Rule::Ranking => IndexState::Unused,
         None => IndexState::Missing,
+        Some(index) if index.version < get_update_version(latest) => IndexState::BeforeCatalogUpdate,
         Some(index) => {
             let interval = (index.version.0 / GROWTH_DIVISOR).min(settings.rounds_per_epoch.into()).max(1);
             if latest.version.0 >= index.version.0 + interval { IndexState::Outdated } else { IndexState::Current }

@@ -1,6 +1,6 @@
 //! P2 and P3: each version is its predecessor plus exactly its list, and fetches return its rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use duet_dpf::{Row, ServingRow, serve_row};
@@ -100,6 +100,22 @@ impl ModelChecker {
         let mut change = *row;
         add_row(&mut change, &self.models.last().expect("a version is published")[index as usize], -1);
         change
+    }
+
+    pub fn observe_removals(&self, index_version: Version, rows: &[u32]) {
+        let list_removed_rows = |statuses: &[TrackStatus]| {
+            BTreeSet::from_iter((0..).zip(statuses).filter(|(_, status)| status.is_removed()).map(|(row, _)| row))
+        };
+        let versions = &self.statuses[index_version.0 as usize..];
+        let mut excluded_rows = list_removed_rows(&versions[0]);
+        excluded_rows.extend(rows);
+        assert!(
+            versions.iter().any(|statuses| list_removed_rows(statuses) == excluded_rows),
+            "P3: the removals after index {index_version} are those of no version"
+        );
+        if !rows.is_empty() {
+            count_occurrence("removal after an index");
+        }
     }
 
     pub fn observe_fetch(&mut self, version: Version, row_indices: &[u32], rows: &[Option<ServingRow>]) {

@@ -2,7 +2,7 @@
 
 use duet_dpf::generate_fetch;
 use duet_protocol::http::{ErrorCode, INDEX_PATH, Outcome, PAGES_PATH};
-use duet_protocol::{IndexRecord, Request, RequestKind, SignedIndex, Version, decode};
+use duet_protocol::{IndexRecord, Request, RequestKind, SignedIndex, SignedRemoval, Version, decode};
 use tokio::time::sleep;
 
 use super::{Device, Phone, Service};
@@ -19,6 +19,7 @@ impl Phone {
             let record = self.repeat_attempt("index record", get_record).await;
             min_version = record.version;
             self.repeat_attempt("public index", |address| self.get_public_part(address, &record)).await;
+            self.repeat_attempt("removals", |address| self.get_removals(address, &record)).await;
             self.draw_offline_period().await;
             self.fetch_pages(&device, &record).await;
         }
@@ -44,6 +45,17 @@ impl Phone {
             }
             Err(code) => (code == Some(ErrorCode::NotFound)).then_some(()),
         }
+    }
+
+    /// With the removals, the index must lack exactly the tracks that are removed in some version from its own on.
+    async fn get_removals(&self, address: String, record: &IndexRecord) -> Option<()> {
+        let body = match self.call(address, &SignedRemoval::get_path(record.version), String::new(), None).await {
+            Ok(body) => body,
+            Err(code) => return (code == Some(ErrorCode::NotFound)).then_some(()),
+        };
+        let rows = SignedRemoval::open_all(&self.topology.deployment, &body).expect("the removals are signed").rows;
+        self.checkers.lock().models.observe_removals(record.version, &rows);
+        Some(())
     }
 
     async fn fetch_pages(&self, device: &Device, record: &IndexRecord) {
