@@ -4,6 +4,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 use duet_control::memory::{MIB, MemoryRequirement, compute_required_bytes, find_min_range_count, get_max_range_count};
 use duet_model::Rule;
 use duet_protocol::Parameters;
+use tokio::sync::watch;
 
 use crate::Resources;
 
@@ -48,22 +49,61 @@ impl Limits {
     /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum. That is the minimum for wide
     /// rows if the worker has it, because the rule can change while it runs. Otherwise it is that of the largest range
     /// that the primary could give the worker.
-    pub(super) fn derive(resources: &Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
+    fn derive(resources: &Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
         let spare_bytes = compute_spare_bytes(resources, parameters)?;
         let descriptor_count = resources.descriptor_count;
         ensure!(
             descriptor_count >= MIN_DESCRIPTORS,
             "a worker needs at least {MIN_DESCRIPTORS} descriptors, but the limit on open files (ulimit -n) is {descriptor_count}"
         );
+        Ok(Self::divide_resources(spare_bytes, descriptor_count, thread_count))
+    }
+
+    fn divide_resources(spare_bytes: u64, descriptor_count: u64, thread_count: usize) -> Self {
         let (share_bytes, thread_count) = (spare_bytes / 4, thread_count as u64);
         let connection_count = (MIN_CONNECTIONS + share_bytes / CONNECTION_BYTES).min(thread_count * MAX_CONNECTIONS);
         let relayed_request_count = MIN_RELAYED_REQUESTS + share_bytes / 2 / RELAYED_REQUEST_BYTES;
-        Ok(Self {
+        Self {
             connection_count: connection_count.min(descriptor_count / 2) as usize,
             body_bytes: (MIN_BODY_BYTES + share_bytes).min(thread_count * MAX_BODY_BYTES) as usize,
             tree_bytes: (MIN_TREE_BYTES + share_bytes / 2).min(MAX_TREE_BYTES) as usize,
             relayed_request_count: relayed_request_count.min(thread_count * MAX_RELAYED_REQUESTS) as usize,
-        })
+        }
+    }
+
+    fn log_values(self) {
+        tracing::info!(
+            max_connections = self.connection_count,
+            max_body_bytes = self.body_bytes,
+            max_tree_bytes = self.tree_bytes,
+            max_relayed_requests = self.relayed_request_count,
+            "derived the limits for phones"
+        );
+    }
+}
+
+/// The [`Limits`] of a worker, which follow the size of the catalog.
+pub(super) struct LimitTracker {
+    resources: Resources,
+    thread_count: usize,
+    pub(super) limits: watch::Sender<Limits>,
+}
+
+impl LimitTracker {
+    /// Starts with the limits of the deployment's first `parameters`.
+    pub(super) fn new(resources: Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
+        let limits = Limits::derive(&resources, parameters, thread_count)?;
+        limits.log_values();
+        Ok(Self { resources, thread_count, limits: watch::Sender::new(limits) })
+    }
+
+    /// Returns the limits for the `parameters` of a grown catalog, if they differ from the current ones. A shortage gives the
+    /// lowest, because only the primary knows the range that this worker must hold.
+    pub(super) fn update_limits(&self, parameters: &Parameters) -> Option<Limits> {
+        let spare_bytes = compute_spare_bytes(&self.resources, parameters).unwrap_or(0);
+        let limits = Limits::divide_resources(spare_bytes, self.resources.descriptor_count, self.thread_count);
+        let is_changed = self.limits.send_if_modified(|current| std::mem::replace(current, limits) != limits);
+        is_changed.then_some(limits).inspect(|limits| limits.log_values())
     }
 }
 

@@ -56,7 +56,9 @@ use anyhow::Result;
 use duet_control::{DiskReserve, WorkerId, WorkerInfo};
 use duet_dpf::Backend;
 use duet_protocol::{Deployment, Geometry, Party};
-use duet_transport::{Client, Method, Router, Side, bind_listener, serve_https, serve_rpc};
+use duet_transport::{Client, Method, Router, Side, Tls, bind_listener, serve_https, serve_rpc};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::admission::AdmissionControl;
@@ -67,7 +69,7 @@ pub use self::events::EventQueue;
 use self::health::SelfTest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
-use self::limits::{Limits, create_memory_error};
+use self::limits::{LimitTracker, Limits, create_memory_error};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
@@ -89,15 +91,8 @@ use crate::{Monitor, NodeOptions, PrimaryClient, Resources, WorkerOptions};
 /// Runs a worker until it is stopped, a listener fails, or its range requires more memory than it has.
 pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Monitor) -> Result<()> {
     let NodeOptions { party, deployment, tls, data_directory, listen, address, source_address, stop_signal } = node;
-    let phone_limits = Limits::derive(&options.resources, deployment.get_parameters(), options.thread_count)?;
-    let Limits { connection_count, body_bytes, tree_bytes, relayed_request_count } = phone_limits;
-    tracing::info!(
-        max_connections = connection_count,
-        max_body_bytes = body_bytes,
-        max_tree_bytes = tree_bytes,
-        max_relayed_requests = relayed_request_count,
-        "derived the limits for phones"
-    );
+    let limit_tracker = LimitTracker::new(options.resources, deployment.get_parameters(), options.thread_count)?;
+    let limits = limit_tracker.limits.subscribe();
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
@@ -114,7 +109,8 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let max_cores = options.resources.cpu_quota_cores.unwrap_or(f64::INFINITY).min(options.thread_count as f64);
     let meters = (StallMonitor::start()?, create_meter(max_cores));
     let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, meters, monitor);
-    let shared = Shared { admission: Arc::new(AdmissionControl::new(phone_limits)), ..shared };
+    let admission = Arc::new(AdmissionControl::new(*limits.borrow()));
+    let shared = Shared { admission, limit_tracker: Some(limit_tracker.into()), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
     let store = shared.open_store(disk, options.max_disk_bytes)?;
     let Worker { mut rpc_router, https_router, mut loops } = Worker::start(&shared, store);
@@ -131,8 +127,26 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     let (https_router, wait_until_idle) = shutdown::refuse_after_stop(https_router, stop_signal);
     loops.spawn(wait_until_idle);
     loops.spawn(serve_rpc(rpc_listener, tls.clone(), rpc_router));
-    loops.spawn(serve_https(https_listener, tls, https_router, connection_count));
+    loops.spawn(serve_phones(https_listener, tls, https_router, limits));
     loops.join_next().await.expect("the set has tasks")?
+}
+
+/// Serves `router` within the latest of `limits`. A new limit on connections closes the open ones, and keeps the listener.
+async fn serve_phones(
+    listener: TcpListener,
+    tls: Tls,
+    router: axum::Router,
+    mut limits: watch::Receiver<Limits>,
+) -> Result<()> {
+    let listener = listener.into_std()?;
+    loop {
+        let (count, listener) = (limits.borrow().connection_count, TcpListener::from_std(listener.try_clone()?)?);
+        let wait_for_change = async { limits.wait_for(|limits| limits.connection_count != count).await.map(drop) };
+        tokio::select! {
+            result = serve_https(listener, tls.clone(), router.clone(), count) => return result,
+            Ok(()) = wait_for_change => {}
+        }
+    }
 }
 
 /// Fails once the primary finds too little in `resources`. The deployment file has only the first rule and geometry.
@@ -187,6 +201,8 @@ pub(crate) struct Shared {
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
+    /// An embedded worker has none, and keeps the highest limits.
+    limit_tracker: Option<Arc<LimitTracker>>,
     endpoint_monitor: Arc<EndpointMonitor>,
     faults: Arc<MemoryFaults>,
     uplink: Arc<Uplink>,
@@ -257,6 +273,7 @@ impl Shared {
             releases: Arc::default(),
             recorder: Arc::default(),
             admission: Arc::default(),
+            limit_tracker: None,
             endpoint_monitor: Arc::new(EndpointMonitor::new(endpoints, &identity.info.url)),
             faults: Arc::default(),
             metrics,
@@ -276,7 +293,11 @@ impl Shared {
     fn with_geometry(&self, geometry: Geometry) -> Result<Self> {
         let deployment = self.identity.deployment.with_geometry(geometry)?;
         let identity = Arc::new(Identity { deployment, ..(*self.identity).clone() });
+        let limits =
+            self.limit_tracker.as_ref().and_then(|tracker| tracker.update_limits(identity.deployment.get_parameters()));
         Ok(Self {
+            admission: limits
+                .map_or_else(|| self.admission.clone(), |limits| self.admission.with_limits(limits).into()),
             keyring: Arc::new(self.keyring.with_identity(identity.clone())),
             evaluators: Arc::new(Evaluators::new(identity.clone(), self.evaluators.backend, self.view.clone())),
             identity,

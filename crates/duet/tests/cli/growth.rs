@@ -171,3 +171,30 @@ async fn a_growth_beyond_the_workers_memory_or_disks_is_refused_with_both_figure
     let status = cluster.get_admin(Party::Helper).unwrap().get_ledger_status().await.unwrap();
     assert!(status.changes.own_approval.is_none() && status.geometry.row_count == 2000);
 }
+
+#[tokio::test]
+async fn the_limits_for_phones_follow_a_growth_also_after_a_restart() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 1);
+        options.worker_memory_bytes = Some(1 << 30);
+    })
+    .await;
+    let worker = cluster.list_nodes().iter().find(|node| node.id.role == NodeRole::Worker).unwrap();
+    let list_body_limits = || {
+        let log = std::fs::read_to_string(&worker.log_file).unwrap();
+        let parse_limit = |text: &str| {
+            text.split(|character: char| !character.is_ascii_digit()).find(|word| !word.is_empty())?.parse().ok()
+        };
+        Vec::<u64>::from_iter(log.split("max_body_bytes").skip(1).filter_map(parse_limit))
+    };
+    wait_until_loaded(&cluster, grow_catalog(directory.path(), &cluster, 100_000).await).await;
+    let [first_limit, grown_limit] = list_body_limits()[..] else { panic!("the limits are not derived twice") };
+    // Wide rows take 2,000 bytes each, and bodies get a quarter of the spare memory.
+    assert!(first_limit - grown_limit >= 98_000 * 2000 / 4, "first_limit={first_limit}, grown_limit={grown_limit}");
+    cluster.kill(worker.id).unwrap();
+    cluster.start(worker.id).unwrap();
+    let has_grown_limit = async || list_body_limits()[2..].last() == Some(&grown_limit);
+    wait_until("the restarted worker has the same limit", has_grown_limit).await;
+    let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+    phone.run_session(&[Rating { row: 7, value: 5.0 }]).await.unwrap();
+}

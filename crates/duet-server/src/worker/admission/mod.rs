@@ -100,6 +100,11 @@ impl AdmissionControl {
         }
     }
 
+    /// Returns empty budgets for `limits`, with the same windows. The requests that hold the present budgets must have ended.
+    pub(super) fn with_limits(&self, limits: Limits) -> Self {
+        Self { upload_window: self.upload_window.clone(), fetch_window: self.fetch_window.clone(), ..Self::new(limits) }
+    }
+
     /// Reserves all that a body of `max_bytes` needs, so that no request fails for lack of memory once it is being sent.
     /// A worker that is embedded without sockets has no `connection`.
     /// `priority` is from 0 for a device that has not been refused, toward 1 for the longest wait.
