@@ -29,7 +29,7 @@ mod worker;
 
 pub use admin::{
     Admin, CatalogOutcome, CatalogRequest, ClusterStatus, CoordinatorStatus, InitialModel, MissingVersionError,
-    ModelReader, Restore,
+    ModelReader, Restore, RestoreEncoder,
 };
 pub use coordinator::{bind_coordinator_directory, declare_restore, run_coordinator, write_audited_head};
 pub use duet_ledger::{Approval, Change, CosignedChange, Policy, RetainedModel};

@@ -1,5 +1,6 @@
 //! An administrator's calls for co-signed changes and operator updates.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use duet_model::Rescaling;
 use duet_protocol::{Digest, OperatorUpdate, Payload, UpdatePart, Version, VersionRecord, hash_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::model::count_concurrent_shards;
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
 use crate::api::{GetOperatorUpdates, SetApproval};
 
@@ -27,6 +29,35 @@ impl Restore {
     }
 }
 
+/// Encodes the parts of a restore one at a time, and keeps only their hashes.
+pub struct RestoreEncoder {
+    rescaling: Option<Rescaling>,
+    row_count: u32,
+    hashes: BTreeMap<u32, Digest>,
+}
+
+impl RestoreEncoder {
+    /// With a `rescaling`, each row keeps the counts that it has when the restore applies.
+    pub fn new(rescaling: Option<Rescaling>) -> Self {
+        Self { rescaling, row_count: 0, hashes: BTreeMap::new() }
+    }
+
+    /// Returns the part of the shard `shard_index`, unless it has no `rows`. Shards and rows must come in ascending order.
+    pub fn encode_part(&mut self, shard_index: u32, rows: Vec<(u32, Row)>) -> Option<Vec<u8>> {
+        self.row_count += rows.len() as u32;
+        let part = UpdatePart { rows, rescaling: self.rescaling, ..UpdatePart::default() };
+        let bytes = (!part.rows.is_empty()).then(|| part.encode())?;
+        self.hashes.insert(shard_index, hash_bytes(&bytes));
+        Some(bytes)
+    }
+
+    /// Returns what both operators approve.
+    pub fn finish(self) -> Result<CosignedChange> {
+        ensure!(self.row_count > 0, "a restore needs at least one row");
+        Ok(CosignedChange::Restore { row_count: self.row_count, parts: self.hashes })
+    }
+}
+
 impl Admin {
     /// Returns the restore that gives each row the values that `get_row` returns for its index, if it returns any.
     pub fn prepare_restore(&self, get_row: impl Fn(u32) -> Option<Row>) -> Result<Restore> {
@@ -39,27 +70,31 @@ impl Admin {
         rescaling: Option<Rescaling>,
         get_row: impl Fn(u32) -> Option<Row>,
     ) -> Result<Restore> {
-        let parameters = self.deployment.get_parameters();
-        let (mut row_count, mut hashes, mut parts) = (0, Vec::new(), Vec::new());
-        for shard_index in 0..parameters.get_shard_count() {
+        let (parameters, mut encoder) = (self.deployment.get_parameters(), RestoreEncoder::new(rescaling));
+        let encode_part = |shard_index| {
             let rows = parameters.get_shard_rows(shard_index).filter_map(|index| Some((index, get_row(index)?)));
-            let part = UpdatePart { rows: rows.collect(), rescaling, ..UpdatePart::default() };
-            if !part.rows.is_empty() {
-                let bytes = part.encode();
-                row_count += part.rows.len() as u32;
-                hashes.push((shard_index, hash_bytes(&bytes)));
-                parts.push(bytes);
-            }
-        }
-        ensure!(row_count > 0, "a restore needs at least one row");
-        Ok(Restore { change: CosignedChange::Restore { row_count, parts: hashes.into_iter().collect() }, parts })
+            encoder.encode_part(shard_index, rows.collect())
+        };
+        let parts = (0..parameters.get_shard_count()).filter_map(encode_part).collect();
+        Ok(Restore { change: encoder.finish()?, parts })
     }
 
     /// Gives this operator's workers the rows of `restore`, and approves it as the change with `sequence_number`.
     pub async fn approve_restore(&self, sequence_number: u64, restore: &Restore) -> Result<()> {
         let approval = Approval { sequence_number, change: restore.change.clone() };
-        self.distribute_blobs(approval.list_blobs().into_iter().zip(restore.parts.iter().map(Vec::as_slice)).collect())
-            .await?;
+        self.approve_with_parts(approval, restore.parts.iter().map(|part| Ok(part.clone()))).await
+    }
+
+    /// Gives this operator's workers the encoded `parts` of `approval` a few at a time, and then records it.
+    pub async fn approve_with_parts(
+        &self,
+        approval: Approval,
+        mut parts: impl Iterator<Item = Result<Vec<u8>>>,
+    ) -> Result<()> {
+        for ids in approval.list_blobs().chunks(count_concurrent_shards(self.deployment.get_geometry())) {
+            let batch = parts.by_ref().take(ids.len()).collect::<Result<Vec<_>>>()?;
+            self.distribute_blobs(ids.iter().copied().zip(batch.iter().map(Vec::as_slice)).collect()).await?;
+        }
         self.approve_change(approval).await
     }
 

@@ -19,7 +19,7 @@ use duet_transport::{Client, Side};
 use serde::Serialize;
 
 pub use self::catalog::{CatalogOutcome, CatalogRequest};
-pub use self::changes::Restore;
+pub use self::changes::{Restore, RestoreEncoder};
 pub use self::model::{InitialModel, ModelReader};
 use crate::PrimaryClient;
 use crate::api::{

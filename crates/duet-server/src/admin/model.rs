@@ -185,6 +185,6 @@ impl Admin {
     }
 }
 
-fn count_concurrent_shards(geometry: Geometry) -> usize {
+pub(super) fn count_concurrent_shards(geometry: Geometry) -> usize {
     (MAX_TRANSFER_BYTES / (geometry.get_shard_rows(0).len() * ROW_BYTES)).clamp(2, TRANSFER_CONCURRENCY)
 }

@@ -4,7 +4,7 @@ mod export;
 mod tensor;
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
 
@@ -13,7 +13,7 @@ use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT,
     RankedTrack, Row, Rule, SATURATION, Seed, Settings, Track, dot, generate_initial_rows,
 };
-use npyz::{NpyFile, WriterBuilder};
+use npyz::WriterBuilder;
 use rayon::prelude::*;
 use safetensors::tensor::Dtype;
 
@@ -31,18 +31,44 @@ const CHUNK_ROW_COUNT: usize = 1 << 14;
 /// The mean of the rater counts that are estimated for a file without any.
 const MEAN_RATER_COUNT: f64 = 200.0;
 
-/// Reads rows from a NumPy file of `<i4` with shape rows x 68.
+/// An open NumPy file of `<i4` with shape rows x 68.
+pub struct RowFile(Tensor);
+
+impl RowFile {
+    /// Validates the file's header and size.
+    pub fn open(path: &Path) -> Result<Self> {
+        let check_header = |shape: &[usize], type_name: &str| {
+            ensure!(matches!(shape, [_, LANE_COUNT]), "the shape is {shape:?}, but a model has {LANE_COUNT} columns");
+            ensure!(type_name == "i4", "the array has the type {type_name}, expected int32");
+            Ok(Dtype::I32)
+        };
+        Tensor::open_npy(path, check_header)
+            .map(Self)
+            .with_context(|| format!("cannot read model rows from {}", path.display()))
+    }
+
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        self.0.shape[0]
+    }
+
+    /// Reads the rows in order, a few at a time.
+    pub fn read_chunks(&self) -> impl Iterator<Item = Result<Vec<Row>>> {
+        (0..self.get_row_count()).step_by(CHUNK_ROW_COUNT).map(|start| {
+            let rows = start..self.get_row_count().min(start + CHUNK_ROW_COUNT);
+            Ok(self.0.read_values(&rows, LANE_COUNT, i32::from_le_bytes)?.as_chunks().0.to_vec())
+        })
+    }
+}
+
+/// Returns all rows of a [`RowFile`].
 pub fn read_rows(path: &Path) -> Result<Vec<Row>> {
-    let read = || -> Result<_> {
-        let file = NpyFile::new(BufReader::new(File::open(path)?))?;
-        let shape = file.shape();
-        ensure!(
-            matches!(shape, [_, width] if *width == LANE_COUNT as u64),
-            "the shape is {shape:?}, but a model has {LANE_COUNT} columns"
-        );
-        Ok(read_npy_values::<i32>(file)?.as_chunks().0.to_vec())
-    };
-    read().with_context(|| format!("cannot read model rows from {}", path.display()))
+    let file = RowFile::open(path)?;
+    let mut rows = Vec::with_capacity(file.get_row_count());
+    for chunk in file.read_chunks() {
+        rows.extend(chunk?);
+    }
+    Ok(rows)
 }
 
 /// Writes rows as a NumPy file of `<i4` with shape rows x 68.
@@ -142,7 +168,11 @@ impl EmbeddingFile {
     /// Opens a file with at most `catalog_rows` rows.
     pub fn read(path: &Path, catalog_rows: u32) -> Result<Self> {
         let read = || -> Result<_> {
-            let file = if is_safetensors(path)? { open_safetensors(path)? } else { Self::new(Tensor::open_npy(path)?) };
+            let file = if is_safetensors(path)? {
+                open_safetensors(path)?
+            } else {
+                Self::new(Tensor::open_npy(path, |_, name| parse_float_type(name))?)
+            };
             let [row_count @ (1..), 1..=DIMENSION] = file.embeddings.shape[..] else {
                 bail!(
                     "the shape is {:?}, but must be one row for each track and 1 to {DIMENSION} columns",
@@ -362,10 +392,12 @@ fn open_safetensors(path: &Path) -> Result<EmbeddingFile> {
     Ok(EmbeddingFile { biases, rater_counts, rows, deployment_id, ..EmbeddingFile::new(embeddings) })
 }
 
-/// Returns the values in row-major order.
-fn read_npy_values<T: npyz::Deserialize + Copy>(file: NpyFile<BufReader<File>>) -> Result<Vec<T>> {
-    let (order, shape) = (file.order(), file.shape().to_vec());
-    let values: Vec<T> = file.into_vec()?;
-    let (npyz::Order::Fortran, &[row_count, width]) = (order, &shape[..]) else { return Ok(values) };
-    Ok((0..row_count * width).map(|index| values[(index % width * row_count + index / width) as usize]).collect())
+/// Returns the type of a NumPy array of embeddings.
+fn parse_float_type(type_name: &str) -> Result<Dtype> {
+    match type_name {
+        "f2" => Ok(Dtype::F16),
+        "f4" => Ok(Dtype::F32),
+        "f8" => Ok(Dtype::F64),
+        other => bail!("the array has the type {other}, expected float16, float32 or float64"),
+    }
 }

@@ -44,20 +44,15 @@ impl Tensor {
         Ok((tensors.collect(), header))
     }
 
-    /// Returns the array of floats in a NumPy file.
-    pub(super) fn open_npy(path: &Path) -> Result<Self> {
+    /// Returns the array in a NumPy file. `check_header` gets its shape and the name of its type, such as `f4`.
+    pub(super) fn open_npy(path: &Path, check_header: impl FnOnce(&[usize], &str) -> Result<Dtype>) -> Result<Self> {
         let mut reader = BufReader::new(File::open(path)?);
         let header = NpyHeader::from_reader(&mut reader)?;
         let description = header.dtype().descr();
-        let dtype = match description.trim_matches(['\'', '<', '>']) {
-            "f2" => Dtype::F16,
-            "f4" => Dtype::F32,
-            "f8" => Dtype::F64,
-            other => bail!("the array has the type {other}, expected float16, float32 or float64"),
-        };
+        let shape = Vec::from_iter(header.shape().iter().map(|&length| length as usize));
+        let dtype = check_header(&shape, description.trim_matches(['\'', '<', '>']))?;
         let (offset, file) = (reader.stream_position()?, Arc::new(reader.into_inner()));
         check_size(&file, u128::from(offset) + u128::from(header.len()) * (dtype.bitsize() / 8) as u128)?;
-        let shape = header.shape().iter().map(|&length| length as usize).collect();
         let (is_big_endian, is_column_major) = (description.contains('>'), header.order() == npyz::Order::Fortran);
         Ok(Self { shape, dtype, file, offset, is_big_endian, is_column_major })
     }

@@ -1,16 +1,16 @@
-//! Workers under the lowest limit on memory that they accept.
+//! Workers under the lowest limit on memory that they accept, and the memory of commands that read a whole model.
 #![cfg(target_os = "linux")]
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use duet_local::{LocalCluster, NodeId, NodeRole};
 use duet_protocol::Party;
 use tempfile::TempDir;
 
 use crate::support::phones::Phones;
-use crate::support::{PROGRAM, assert_failure, run_duet, start_cluster_with, wait_until};
+use crate::support::{PROGRAM, assert_failure, build_command, run_duet, start_cluster_with, wait_until};
 use crate::worker_faults::publish_uploads;
 
 /// Starts a cluster in which `ulimit OPTION` of each worker is the minimum that it names when it refuses a lower one.
@@ -160,5 +160,41 @@ mod known_issues {
         };
         cluster.allow_error_exit(worker);
         assert!(!has_exited, "the change has stopped a worker");
+    }
+}
+
+/// Runs `duet ARGUMENTS`, and returns the highest resident size that it has reported while it ran.
+async fn measure_peak_bytes(directory: &Path, arguments: &str) -> usize {
+    let mut child = build_command(directory, arguments).stdout(std::process::Stdio::null()).spawn().unwrap();
+    let (status_path, mut peak_bytes) = (format!("/proc/{}/status", child.id().unwrap()), 0);
+    while child.try_wait().unwrap().is_none() {
+        let status = fs::read_to_string(&status_path).unwrap_or_default();
+        let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        peak_bytes = peak_kib.map_or(peak_bytes, |text| text.parse::<usize>().unwrap() << 10);
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    assert!(child.wait().await.unwrap().success(), "`duet {arguments}` has failed");
+    peak_bytes
+}
+
+#[tokio::test]
+async fn a_restore_and_an_export_of_rows_hold_no_whole_model() {
+    const ROW_COUNT: usize = 1_000_000;
+    let (directory, _cluster) = start_cluster_with(|options| {
+        (options.parameters.catalog_rows, options.parameters.learning.rule) =
+            (ROW_COUNT as u32, duet_model::Rule::Ranking);
+        (options.coordinators_per_operator, options.workers_per_operator) = (1, 1);
+    })
+    .await;
+    duet_training::model_file::write_rows(&directory.path().join("rows.npy"), &vec![[1; _]; ROW_COUNT]).unwrap();
+    for arguments in [
+        "model export --rows rows.npy --unit 64 model.npy",
+        "model restore --model-version 0 --config leader/duet.toml",
+    ] {
+        let peak_bytes = measure_peak_bytes(directory.path(), arguments).await;
+        assert!(
+            peak_bytes < ROW_COUNT * size_of::<duet_model::Row>(),
+            "`duet {arguments}` has used {peak_bytes} bytes"
+        );
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
 use duet_server::{Admin, InitialModel, RetainedModel};
-use duet_training::model_file::{Importer, export_chunks, export_embeddings, read_rows};
+use duet_training::model_file::{Importer, RowFile, export_chunks};
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -71,9 +71,9 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
         Action::Export { file, model_version, rows, unit } => {
             let row_count = match rows {
                 Some(path) => {
-                    let rows = read_rows(&path)?;
-                    export_embeddings(&file, &read_row_settings(&path, unit)?, None, &rows)?;
-                    rows.len()
+                    let (rows, settings) = (RowFile::open(&path)?, read_row_settings(&path, unit)?);
+                    export_chunks(&file, &settings, None, rows.get_row_count(), rows.read_chunks())?;
+                    rows.get_row_count()
                 }
                 None => runtime::block_on(export_version(&config, model_version, file.clone()))?,
             };

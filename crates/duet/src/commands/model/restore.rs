@@ -1,19 +1,27 @@
 //! `duet model restore`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{Read, Seek, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
-use duet_model::{ACTIVITY_LANE, LANE_COUNT, Rescaling, Row, Rule};
+use duet_model::{ACTIVITY_LANE, LANE_COUNT, Rescaling, Row, Rule, Settings};
 use duet_protocol::{Deployment, Parameters};
-use duet_server::Admin;
+use duet_server::{Admin, ModelReader, RestoreEncoder};
 use duet_training::model_file::EmbeddingFile;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::choose_version;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
 use crate::row_list::parse_selection;
+
+/// A shard has at most 36 MB, and the command holds about three copies of each that it reads.
+const CONCURRENT_SHARD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").args(["file", "model_version"]).required(true).multiple(true))]
@@ -42,15 +50,32 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let changed_parameters = admin.get_synchronized_status().await?.changes.parameters;
     let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
     let admin = admin.with_geometry(parameters.get_geometry())?;
-    let rows = load_rows(&admin, &deployment, &parameters, &arguments).await?;
-    let selection = list.map_or_else(|| Ok(vec![true; rows.len()]), |list| parse_selection(&list, rows.len()))?;
-    let get_row = |index: u32| selection.get(index as usize)?.then(|| rows[index as usize]);
+    let source = Source::open(&admin, &deployment, &parameters, &arguments).await?;
+    let row_count = source.row_count as usize;
+    let selection = list.map_or_else(|| Ok(vec![true; row_count]), |list| parse_selection(&list, row_count))?;
     let keeps_counts = parameters.learning.rule == Rule::BuiltIn && !arguments.exact;
-    let rescaling = keeps_counts.then(|| Rescaling::from_settings(&parameters.learning));
-    let restore = admin.prepare_rescaled_restore(rescaling, get_row)?;
-    if parameters.learning.rule == Rule::Ranking {
-        let version = choose_version(&admin, None).await?;
-        let discarded_count = count_discarded_contributions(&admin.download_corrected_model(version).await?, get_row);
+    let mut encoder = RestoreEncoder::new(keeps_counts.then(|| Rescaling::from_settings(&parameters.learning)));
+    let latest = match parameters.learning.rule {
+        Rule::Ranking => Some(open_latest_model(&admin).await?),
+        Rule::BuiltIn | Rule::AppSupplied => None,
+    };
+    let is_selected = |index: u32| selection.get(index as usize) == Some(&true);
+    let read_shard = async |shard_index: u32| {
+        let range = parameters.get_shard_rows(shard_index);
+        let rows = range.clone().zip(source.read_rows(range).await?).filter(|(index, _)| is_selected(*index));
+        let rows = Vec::from_iter(rows);
+        anyhow::Ok((shard_index, count_discarded_contributions(&admin, latest.as_ref(), &rows).await?, rows))
+    };
+    let shard_indices =
+        (0..parameters.get_shard_count()).filter(|&index| parameters.get_shard_rows(index).any(is_selected));
+    let mut shards = pin!(stream::iter(shard_indices).map(read_shard).buffered(CONCURRENT_SHARD_COUNT));
+    let (mut spool, mut discarded_count) = (PartSpool::create()?, 0);
+    while let Some((shard_index, count, rows)) = shards.try_next().await? {
+        discarded_count += count;
+        encoder.encode_part(shard_index, rows).map(|part| spool.append_part(&part)).transpose()?;
+    }
+    let change = encoder.finish()?;
+    if let Some(version) = latest.as_ref().map(|reader| reader.get_record().version) {
         println!(
             "The restore discards {discarded_count} contributions of version {version}, and any that its rows get before it \
              applies. Under the ranking rule no phone sends a row twice, so they are lost for good."
@@ -66,38 +91,116 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
             == parameters.catalog_rows,
         "the catalog has grown during this command; run it again"
     );
-    let approval = create_approval(&status.changes, restore.get_change().clone())?;
-    admin.approve_restore(approval.sequence_number, &restore).await?;
+    let approval = create_approval(&status.changes, change)?;
+    admin.approve_with_parts(approval.clone(), spool.read_parts()?).await?;
     report_outcome(&admin, &approval).await
 }
 
-/// Returns the rows of the version or of the file, which may have fewer than the catalog.
-async fn load_rows(
-    admin: &Admin,
-    deployment: &Deployment,
-    parameters: &Parameters,
-    arguments: &Arguments,
-) -> Result<Vec<Row>> {
-    let version = choose_version(admin, arguments.model_version).await?;
-    let Some(path) = &arguments.file else { return admin.download_corrected_model(version).await };
-    let file = EmbeddingFile::read(path, parameters.catalog_rows)?;
-    let mut rows = if file.is_complete() {
-        vec![[0; LANE_COUNT]; file.get_row_count()]
-    } else {
-        println!("Version {version} supplies what the file lacks. The other operator must use the same version.");
-        admin.download_corrected_model(version).await?
-    };
-    rows.truncate(file.get_row_count());
-    file.write_rows(&parameters.learning, Some(&deployment.get_id().to_string()), &mut rows)
-        .with_context(|| format!("cannot restore {}", path.display()))?;
-    Ok(rows)
+/// A version, a file, or a file with a version that supplies what it lacks.
+struct Source<'a> {
+    reader: Option<ModelReader>,
+    file: Option<(EmbeddingFile, &'a Path)>,
+    settings: &'a Settings,
+    deployment_id: String,
+    /// It may be below that of the catalog.
+    row_count: u32,
 }
 
-/// Returns the contributions that `current_rows` count and the results of `get_restored_row` do not.
-fn count_discarded_contributions(current_rows: &[Row], get_restored_row: impl Fn(u32) -> Option<Row>) -> u64 {
-    let count_in_row = |(index, row): (u32, &Row)| {
-        let difference = row[ACTIVITY_LANE].wrapping_sub(get_restored_row(index)?[ACTIVITY_LANE]);
-        u64::try_from(difference).ok()
+impl<'a> Source<'a> {
+    async fn open(
+        admin: &Admin,
+        deployment: &Deployment,
+        parameters: &'a Parameters,
+        arguments: &'a Arguments,
+    ) -> Result<Self> {
+        let version = choose_version(admin, arguments.model_version).await?;
+        let open_file = |path: &'a Path| anyhow::Ok((EmbeddingFile::read(path, parameters.catalog_rows)?, path));
+        let file = arguments.file.as_deref().map(open_file).transpose()?;
+        let is_complete = file.as_ref().map(|(file, _)| file.is_complete());
+        if is_complete == Some(false) {
+            println!("Version {version} supplies what the file lacks. The other operator must use the same version.");
+        }
+        let reader = match is_complete {
+            Some(true) => None,
+            _ => Some(admin.open_model(version).await?.undo_marked_changes()),
+        };
+        let row_counts = reader.iter().map(|reader| reader.get_geometry().row_count);
+        let row_count = row_counts.chain(file.iter().map(|(file, _)| file.get_row_count() as u32)).min().unwrap_or(0);
+        Ok(Self {
+            reader,
+            file,
+            settings: &parameters.learning,
+            deployment_id: deployment.get_id().to_string(),
+            row_count,
+        })
+    }
+
+    /// Returns the rows at `indices`. Those from `row_count` on have no meaning.
+    async fn read_rows(&self, indices: Range<u32>) -> Result<Vec<Row>> {
+        let mut rows = match &self.reader {
+            Some(reader) => reader.read_rows(indices.clone()).await?,
+            None => vec![[0; LANE_COUNT]; indices.len()],
+        };
+        if let Some((file, path)) = &self.file {
+            file.write_rows_at(self.settings, Some(&self.deployment_id), indices.start, &mut rows)
+                .with_context(|| format!("cannot restore {}", path.display()))?;
+        }
+        Ok(rows)
+    }
+}
+
+/// Holds the encoded parts in an unnamed temporary file. No worker gets one before all are valid, and a second read of the
+/// source could outlast its retention.
+struct PartSpool {
+    file: File,
+    lengths: Vec<usize>,
+}
+
+impl PartSpool {
+    fn create() -> Result<Self> {
+        Ok(Self { file: tempfile::tempfile().with_context(describe_spool_failure)?, lengths: Vec::new() })
+    }
+
+    fn append_part(&mut self, part: &[u8]) -> Result<()> {
+        self.lengths.push(part.len());
+        self.file.write_all(part).with_context(describe_spool_failure)
+    }
+
+    fn read_parts(self) -> Result<impl Iterator<Item = Result<Vec<u8>>>> {
+        let Self { mut file, lengths } = self;
+        file.rewind()?;
+        Ok(lengths.into_iter().map(move |length| {
+            let mut part = vec![0; length];
+            file.read_exact(&mut part).with_context(describe_spool_failure).map(|()| part)
+        }))
+    }
+}
+
+fn describe_spool_failure() -> String {
+    format!("cannot keep the restored rows in {}; set TMPDIR to another directory", std::env::temp_dir().display())
+}
+
+async fn open_latest_model(admin: &Admin) -> Result<ModelReader> {
+    Ok(admin.open_model(choose_version(admin, None).await?).await?.undo_marked_changes())
+}
+
+/// Returns the contributions that the `latest` version counts in the rows of one shard, and `restored_rows` do not.
+async fn count_discarded_contributions(
+    admin: &Admin,
+    latest: Option<&ModelReader>,
+    restored_rows: &[(u32, Row)],
+) -> Result<u64> {
+    let (Some(latest), Some(&(first, _)), Some(&(last, _))) = (latest, restored_rows.first(), restored_rows.last())
+    else {
+        return Ok(0);
     };
-    (0..).zip(current_rows).filter_map(count_in_row).sum()
+    let current_rows = match latest.read_rows(first..last + 1).await {
+        Ok(rows) => rows,
+        // Under load the retention of that version can end before the last shard.
+        Err(_) => open_latest_model(admin).await?.read_rows(first..last + 1).await?,
+    };
+    let count_in_row = |(index, row): &(u32, Row)| {
+        u64::try_from(current_rows[(index - first) as usize][ACTIVITY_LANE].wrapping_sub(row[ACTIVITY_LANE])).ok()
+    };
+    Ok(restored_rows.iter().filter_map(count_in_row).sum())
 }
