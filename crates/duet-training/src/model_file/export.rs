@@ -11,7 +11,9 @@ use npyz::WriterBuilder;
 use rayon::prelude::*;
 use safetensors::tensor::{Dtype, Metadata, TensorInfo};
 
-use super::{BIASES, CHUNK_ROW_COUNT, DEPLOYMENT_ID, EMBEDDINGS, RATER_COUNTS, ROWS, decode_sums, is_safetensors};
+use super::{
+    ASSIGNED_ROWS, BIASES, CHUNK_ROW_COUNT, DEPLOYMENT_ID, EMBEDDINGS, RATER_COUNTS, ROWS, decode_sums, is_safetensors,
+};
 
 /// The name, the type and the columns of each tensor of a safetensors file, in their order. A NumPy file has the first.
 const TENSORS: [(&str, Dtype, Option<usize>); 4] = [
@@ -22,17 +24,28 @@ const TENSORS: [(&str, Dtype, Option<usize>); 4] = [
 ];
 const VALUE_BYTES: usize = size_of::<f32>();
 
+/// What the metadata of a safetensors file says about the exported version.
+#[derive(Clone, Copy, Debug)]
+pub struct ExportOrigin<'a> {
+    /// The ID of the deployment.
+    pub deployment_id: &'a str,
+    /// The rows from this one on have no track.
+    pub assigned_row_count: u32,
+}
+
 /// Writes the decoded rows. A `.npy` file gets the embeddings; a `.safetensors` file also gets `biases`, `rater_counts`
 /// and the exact `rows`, and its metadata names their `deployment_id`.
 pub fn export_embeddings(path: &Path, settings: &Settings, deployment_id: Option<&str>, rows: &[Row]) -> Result<()> {
-    export_chunks(path, settings, deployment_id, rows.len(), rows.chunks(CHUNK_ROW_COUNT).map(Ok))
+    let origin =
+        deployment_id.map(|deployment_id| ExportOrigin { deployment_id, assigned_row_count: rows.len() as u32 });
+    export_chunks(path, settings, origin, rows.len(), rows.chunks(CHUNK_ROW_COUNT).map(Ok))
 }
 
 /// Like [`export_embeddings`], for `row_count` rows that arrive in `chunks`. An error leaves an earlier file as it was.
 pub fn export_chunks(
     path: &Path,
     settings: &Settings,
-    deployment_id: Option<&str>,
+    origin: Option<ExportOrigin<'_>>,
     row_count: usize,
     chunks: impl Iterator<Item = Result<impl AsRef<[Row]>>>,
 ) -> Result<()> {
@@ -40,7 +53,7 @@ pub fn export_chunks(
     let is_safetensors = is_safetensors(path).with_context(describe_failure)?;
     let write = |file: &mut File| {
         let (header, tensor_count) = match is_safetensors {
-            true => (encode_safetensors_header(row_count, deployment_id)?, TENSORS.len()),
+            true => (encode_safetensors_header(row_count, origin)?, TENSORS.len()),
             false => (encode_npy_header(row_count)?, 1),
         };
         file.write_all(&header)?;
@@ -73,7 +86,7 @@ pub fn export_chunks(
     duet_io::replace_public_file(path, |file| write(file).map_err(io::Error::other)).with_context(describe_failure)
 }
 
-fn encode_safetensors_header(row_count: usize, deployment_id: Option<&str>) -> Result<Vec<u8>> {
+fn encode_safetensors_header(row_count: usize, origin: Option<ExportOrigin<'_>>) -> Result<Vec<u8>> {
     let mut end = 0;
     let tensors = TENSORS.map(|(name, dtype, width)| {
         let start = end;
@@ -81,8 +94,13 @@ fn encode_safetensors_header(row_count: usize, deployment_id: Option<&str>) -> R
         let shape = [row_count].into_iter().chain(width).collect();
         (name.to_owned(), TensorInfo { dtype, shape, data_offsets: (start, end) })
     });
-    let metadata = deployment_id.map(|id| [(DEPLOYMENT_ID.into(), id.into())].into());
-    let mut json = serde_json::to_vec(&Metadata::new(metadata, tensors.into())?)?;
+    let metadata = origin.map(|ExportOrigin { deployment_id, assigned_row_count }| {
+        [(DEPLOYMENT_ID.into(), deployment_id.into()), (ASSIGNED_ROWS.into(), assigned_row_count.to_string())].into()
+    });
+    let mut header = serde_json::to_value(Metadata::new(metadata, tensors.into())?)?;
+    // The metadata is a hash map, and two exports of one version must be equal.
+    header.sort_all_objects();
+    let mut json = serde_json::to_vec(&header)?;
     json.resize(json.len().next_multiple_of(size_of::<u64>()), b' ');
     Ok([&(json.len() as u64).to_le_bytes()[..], &json].concat())
 }

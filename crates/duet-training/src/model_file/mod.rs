@@ -17,13 +17,14 @@ use npyz::WriterBuilder;
 use rayon::prelude::*;
 use safetensors::tensor::Dtype;
 
-pub use self::export::{export_chunks, export_embeddings};
+pub use self::export::{ExportOrigin, export_chunks, export_embeddings};
 use self::tensor::Tensor;
 
 const EMBEDDINGS: &str = "embeddings";
 const BIASES: &str = "biases";
 const RATER_COUNTS: &str = "rater_counts";
 const ROWS: &str = "rows";
+const ASSIGNED_ROWS: &str = "assigned_rows";
 const DEPLOYMENT_ID: &str = "deployment_id";
 const _: () = assert!(cfg!(target_endian = "little"), "safetensors data is cast to native numbers");
 /// The rows of a file that are converted at once.
@@ -148,6 +149,8 @@ pub struct EmbeddingFile {
     rows: Option<Tensor>,
     /// The deployment that exported the file.
     deployment_id: Option<String>,
+    /// See [`ExportOrigin::assigned_row_count`].
+    assigned_row_count: Option<u32>,
     /// If it is set, rater counts are in proportion to the embeddings' squared norms, which factorization makes grow with
     /// popularity. Under the ranking rule, a count is both a track's popularity and the weight that keeps noise from erasing
     /// its direction.
@@ -199,6 +202,11 @@ impl EmbeddingFile {
     /// Returns the number of tracks in the file.
     pub fn get_row_count(&self) -> usize {
         self.embeddings.shape[0]
+    }
+
+    /// Returns the number of rows that had a track in the exported version, if the file says so.
+    pub fn get_assigned_row_count(&self) -> Option<u32> {
+        self.assigned_row_count
     }
 
     /// Returns whether the file has every field of a [`Track`].
@@ -263,7 +271,15 @@ impl EmbeddingFile {
     }
 
     fn new(embeddings: Tensor) -> Self {
-        Self { embeddings, biases: None, rater_counts: None, rows: None, deployment_id: None, mean_square: None }
+        Self {
+            embeddings,
+            biases: None,
+            rater_counts: None,
+            rows: None,
+            deployment_id: None,
+            assigned_row_count: None,
+            mean_square: None,
+        }
     }
 
     /// The sum is sequential, so that both operators round it alike.
@@ -388,8 +404,19 @@ fn open_safetensors(path: &Path) -> Result<EmbeddingFile> {
         rows.as_ref().is_none_or(|rows| rows.dtype == Dtype::I32 && matches!(rows.shape[..], [_, LANE_COUNT])),
         "the tensor {ROWS:?} must be int32 with {LANE_COUNT} columns, as an export writes it; remove it"
     );
-    let deployment_id = header.metadata().as_ref().and_then(|metadata| metadata.get(DEPLOYMENT_ID).cloned());
-    Ok(EmbeddingFile { biases, rater_counts, rows, deployment_id, ..EmbeddingFile::new(embeddings) })
+    let get_metadata = |key: &str| header.metadata().as_ref()?.get(key).cloned();
+    let assigned_row_count = get_metadata(ASSIGNED_ROWS).map(|text| text.parse()).transpose();
+    let assigned_row_count =
+        assigned_row_count.with_context(|| format!("the metadata {ASSIGNED_ROWS:?} is no number of rows"))?;
+    let deployment_id = get_metadata(DEPLOYMENT_ID);
+    Ok(EmbeddingFile {
+        biases,
+        rater_counts,
+        rows,
+        deployment_id,
+        assigned_row_count,
+        ..EmbeddingFile::new(embeddings)
+    })
 }
 
 /// Returns the type of a NumPy array of embeddings.

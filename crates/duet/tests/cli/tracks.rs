@@ -136,6 +136,28 @@ async fn an_index_from_before_catalog_updates_serves_refreshes_without_the_remov
 }
 
 #[tokio::test]
+async fn a_restore_of_an_earlier_version_or_export_keeps_the_later_seeds() {
+    let (directory, cluster) = start_cluster(Rule::Ranking).await;
+    let (path, admin) = (directory.path(), cluster.get_admin(Party::Helper).unwrap());
+    let run = async |party, arguments: &str| run_duet(path, &format_command(&cluster, party, arguments)).await;
+    run(Party::Leader, "model export first.safetensors").await;
+    let first = admin.download_model(Version(0)).await.unwrap();
+    for (index, source) in (0..).zip(["--model-version 0", "first.safetensors"]) {
+        // The addition lies between the two approvals.
+        run(Party::Helper, &format!("model restore {source}")).await;
+        write_tracks(path, "new.npy", 10, index);
+        run(Party::Leader, "catalog add new.npy").await;
+        let arguments = format_command(&cluster, Party::Leader, &format!("model restore {source} --rows 999-1000"));
+        assert_failure(path, &arguments, "row 1000 got its track later").await;
+        assert!(run(Party::Leader, &format!("model restore {source}")).await.contains("rows from 1000 on"));
+        let version = Version(2 * index + 2);
+        wait_until("the restore is published", async || admin.open_model(version).await.is_ok()).await;
+        let restored = admin.download_model(version).await.unwrap();
+        assert!((0..2000).filter(|&row| first[row] != restored[row]).eq(1000..1010 + 10 * index as usize), "{source}");
+    }
+}
+
+#[tokio::test]
 async fn batches_with_equal_files_get_distinct_rows() {
     let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
     let path = directory.path();

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use duet_model::{MAX_UNIT, Row, Settings};
 use duet_protocol::{Parameters, Version};
 use duet_server::{Admin, InitialModel, RetainedModel};
-use duet_training::model_file::{Importer, RowFile, export_chunks};
+use duet_training::model_file::{ExportOrigin, Importer, RowFile, export_chunks};
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -171,11 +171,13 @@ async fn export_version(config: &ConfigArgument, version: Option<u64>, path: Pat
     let reader = admin.open_model(choose_version(&admin, version).await?).await?.undo_marked_changes();
     let settings = deployment.get_parameters().apply_changes(reader.get_record().changes.parameters).learning;
     let row_count = reader.get_geometry().row_count as usize;
+    let assigned_row_count = reader.get_record().get_unassigned_rows(&deployment).start;
     // The writer removes its partial file if this future ends before the last shard.
     let (sender, mut receiver) = mpsc::channel::<Vec<Row>>(1);
     let writer = spawn_blocking(move || {
         let shards = std::iter::from_fn(|| receiver.blocking_recv().map(Ok));
-        export_chunks(&path, &settings, Some(&deployment.get_id().to_string()), row_count, shards)
+        let origin = ExportOrigin { deployment_id: &deployment.get_id().to_string(), assigned_row_count };
+        export_chunks(&path, &settings, Some(origin), row_count, shards)
     });
     let download = async move {
         let mut shards = reader.stream_shards();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
 use duet_model::{ACTIVITY_LANE, LANE_COUNT, Rescaling, Row, Rule, Settings};
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// columns that the file lacks [default: the latest]
     #[arg(long, value_name = "N")]
     model_version: Option<u64>,
-    /// The indices of the rows to restore, such as 7,100-199 [default: all]
+    /// The indices of the rows to restore, such as 7,100-199 [default: all that had a track in the version or the export]
     #[arg(long, value_name = "LIST")]
     rows: Option<String>,
     /// Read that list from a file, in which white space may also separate the entries
@@ -51,8 +51,7 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
     let admin = admin.with_geometry(parameters.get_geometry())?;
     let source = Source::open(&admin, &deployment, &parameters, &arguments).await?;
-    let row_count = source.row_count as usize;
-    let selection = list.map_or_else(|| Ok(vec![true; row_count]), |list| parse_selection(&list, row_count))?;
+    let selection = select_rows(&admin, &source, list.as_deref()).await?;
     let keeps_counts = parameters.learning.rule == Rule::BuiltIn && !arguments.exact;
     let mut encoder = RestoreEncoder::new(keeps_counts.then(|| Rescaling::from_settings(&parameters.learning)));
     let latest = match parameters.learning.rule {
@@ -96,6 +95,34 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     report_outcome(&admin, &approval).await
 }
 
+/// Returns for the first rows whether they are restored. No row that a later addition has assigned is, because that would erase
+/// its seed.
+///
+/// Without a `list` the result depends on `source` alone, so an addition between the two approvals keeps them equal.
+async fn select_rows(admin: &Admin, source: &Source<'_>, list: Option<&str>) -> Result<Vec<bool>> {
+    let &Source { row_count, assigned_row_count, .. } = source;
+    let Some(list) = list else {
+        if assigned_row_count < row_count {
+            println!("The rows from {assigned_row_count} on had no track then, and keep their values.");
+        }
+        return Ok(vec![true; assigned_row_count as usize]);
+    };
+    let selection = parse_selection(list, row_count as usize)?;
+    let status = admin.get_catalog_status().await?;
+    let published_end =
+        admin.get_head().await?.and_then(|head| head.record.catalog).map(|catalog| catalog.added_row_end);
+    let agreed_ends = status.recent_updates.iter().map(|update| update.change.get_added_rows().end);
+    let added_row_end = agreed_ends.chain(published_end).max().unwrap_or(0).min(row_count);
+    if let Some(index) = (assigned_row_count..added_row_end).find(|&index| selection[index as usize]) {
+        bail!(
+            "row {index} got its track later, and this restore would erase the seed; restore rows {assigned_row_count}-{} \
+             from a version that has their tracks",
+            added_row_end - 1
+        );
+    }
+    Ok(selection)
+}
+
 /// A version, a file, or a file with a version that supplies what it lacks.
 struct Source<'a> {
     reader: Option<ModelReader>,
@@ -104,6 +131,8 @@ struct Source<'a> {
     deployment_id: String,
     /// It may be below that of the catalog.
     row_count: u32,
+    /// The rows from this one on had no track.
+    assigned_row_count: u32,
 }
 
 impl<'a> Source<'a> {
@@ -126,7 +155,10 @@ impl<'a> Source<'a> {
         };
         let row_counts = reader.iter().map(|reader| reader.get_geometry().row_count);
         let row_count = row_counts.chain(file.iter().map(|(file, _)| file.get_row_count() as u32)).min().unwrap_or(0);
+        let assigned_counts = reader.iter().map(|reader| reader.get_record().get_unassigned_rows(deployment).start);
+        let assigned_counts = assigned_counts.chain(file.as_ref().and_then(|(file, _)| file.get_assigned_row_count()));
         Ok(Self {
+            assigned_row_count: assigned_counts.fold(row_count, u32::min),
             reader,
             file,
             settings: &parameters.learning,
