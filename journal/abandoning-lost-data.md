@@ -43,6 +43,31 @@ The two old ledgers can differ, so this approval has no sequence number. It is v
 
 **What stays.** If only stopped workers know a later version, the chain reuses its number. Their release records then stop it when they return. Ignoring them was rejected, because that sums a second list of a round.
 
+## The audit checkpoint
+
+An operator that had lost every disk kept only the audited height. A [review](review-of-coded-keys-and-corrections.md#abandonments) showed that a height proves nothing here: the other operator names the lost block without a signature,
+and can extend an old chain to any height while the approval is pending. A version cannot be claimed, because its record is co-signed, and cannot be reached without totals.
+
+| Option | Verdict |
+|---|---|
+| Refuse an abandonment that continues from before the audited version | Needed, but it leaves the extension of an old chain during a valid approval. |
+| Sign only the block of the abandonment during the approval | An old ledger can hold a pending block, which must be signed or replaced first. |
+| Void the rounds up to the audited one instead of refusing | It sums nothing twice, but co-signs a second record of audited versions. |
+| **Refuse the earlier continuation, and build no audited version** | Chosen. The scheduler's condition holds however the chain came to be old. |
+
+## Removed tracks
+
+A track's status is only in its serving shard, so a replaced shard recommended its removed tracks again. The replacement now lists them, and they never return, not even for one version.
+
+| Source of the removed rows | Verdict |
+|---|---|
+| The ledger | It sees only the hashes of a removal's parts. The rows would add up to 4 MB to a block, and a ledger from a backup would lack the later ones without knowing which. |
+| The parts of all removals | Keeping them for good needs a hash for each shard and removal in the ledger, 6 MB a year. |
+| The export | It is older than the latest removals, and older versions have no serving shards to export from. |
+| **The latest two serving shards and the removal between them, or else the administrators' list** | Chosen. Without either the command refuses. A service has that list, because it chose the rows. |
+
+The same loss forgets which rows have a seed, and no list can bring that back. It is a [known issue](../KNOWN_ISSUES.md).
+
 ## When a file counts as lost
 
 Each primary answers for its own workers, cordoned ones included, at the approval, continuously until the agreement, and again when it signs. Refusing while any damaged copy exists would have made administrators

@@ -35,7 +35,7 @@ the norm of `A` ordinary contributions. At `A = 0` the update is bit for bit tha
 | Lane 67 of the exact row | Phones can add to it. |
 | A bitmap in the ledger | 3.75 MB at 30,000,000 rows, in a state that is hashed for each block |
 | The guard's mark | It replaces the row's width history, and in time every row has a seed. |
-| The byte of the serving row's shift | **Chosen.** 25 shifts leave room for 5 statuses, the fetch authenticates it, and neither the record of a fetch nor the phone's state changes. An abandoned shard loses it. |
+| The byte of the serving row's shift | **Chosen.** 25 shifts leave room for 5 statuses, the fetch authenticates it, and neither the record of a fetch nor the phone's state changes. An abandoned shard needs [another source](abandoning-lost-data.md#removed-tracks). |
 
 No bits were left for a prior, and the count lane would have changed the phones' cover. An import already gives a row the norm `16 + 2 C`, so the seed's norm is its prior, and one bound covers both.
 
@@ -59,6 +59,29 @@ Reusing the approval of a co-signed change would have shared its sequence number
 and reuse the endorsement and the update parts. No coordinator replicates a proposal: the command repeats it until the chain has it, and the chain remembers the input hashes of the last 64 updates, which also makes a repeated command print the same rows.
 
 The helper's primary reads the parts itself. Having the builders skip a seed beyond the bounds would need no read, but the record would then list an update that was not applied.
+
+## Refreshes during the next build
+
+An update first made the index count as missing, so every refresh failed for the duration of a build: minutes at 30,000,000 rows, every day.
+
+| Option | Result |
+|---|---|
+| Serve the earlier index, and let the removal take effect with the next | A refresh returns a removed track for minutes. |
+| Blank the removed entries, without clustering again | Every worker copies and hashes its planes once more, 1.8 GB in all at that size, so a shorter gap remains. |
+| The phone fetches its candidates' statuses | About 9,000 rows, which is 30 more fetches. |
+| An unsigned list of removed rows | The leader could reduce one phone's cache to tracks of its choice, and then know what that phone rates. |
+| **The earlier index, and the removals' own parts with their co-signed records** | **Chosen.** It needs no new signature. A refresh has one more request, whose answer is empty except during such a build, and then has 4 bytes for each row. |
+
+The leader can omit a removal, as it could already serve an earlier index. A growth still interrupts refreshes, because the pages' keys and the workers' components follow the geometry.
+
+## Restores and later seeds
+
+A restore of an earlier version wrote its unassigned rows over the later seeds. Repeating the addition did nothing, and must not: after the first ratings a row takes no seed.
+Skipping the rows that additions have assigned since would make an addition between the two approvals change the second one's bytes. So a restore covers the rows that had a track in its source, which an export now records.
+An explicit list can still name an unassigned row, which is the way to clear a forged one. A `.npy` file has no metadata, so all its rows count.
+
+A restore also held two whole models and all its parts in memory. It now reads four shards at a time, and keeps the parts in a temporary file. Reading the source twice, for the hashes and for the workers, needs no disk,
+but under load a recent version is deleted within two rounds. Sending each part at once would leave files behind after a bad row.
 
 ## Measured
 

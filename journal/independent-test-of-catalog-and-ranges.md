@@ -60,7 +60,7 @@ A thirteenth ended with finding 1. Every run had one-sided, duplicate, late and 
 | 1 | With `compact = true` and a growth, the simulator ended with `the request has 31609 bytes, expected 148459`, in 2 of 4 runs. It sealed a key of the fetched geometry for the latest one. | Changed in c2d347c2 |
 | 2 | An addition on a healthy cluster made workers log `no worker has a readable copy` and `reconstructed a blob from damaged copies`. No result was wrong. | Changed in 1110c0d8 |
 | 3 | Two batches of equally many tracks without seeds are the same file of zeros. The second `duet catalog add` succeeds and prints the first one's rows, so an app can map two tracks to one row. | Fixed: a file without seeds gets new rows each time, unless `--batch-id` names its batch. Refusing a repeated file would not have separated two concurrent commands. The test is `batches_with_equal_files_get_distinct_rows`. |
-| 4 | A restore of a version before an addition erases its seeds. The rows stay assigned, and repeating the addition does nothing. A restore of a later version brings them back. | Open, and a [known issue](../KNOWN_ISSUES.md) |
+| 4 | A restore of a version before an addition erases its seeds. The rows stay assigned, and repeating the addition does nothing. A restore of a later version brings them back. | [Fixed](adding-and-removing-tracks.md#restores-and-later-seeds) |
 | 5 | `section_rows` must be at least 1,024, and at least 65,536 from 65,536 rows on. The error says so, but the scenario's documentation did not. | Now [documented](../docs/reference/simulation.md) |
 | 6 | In a young model under the ranking rule, an exported seed is only near the file's embedding: the median cosine of a file was 0.89 to 0.998. | An observation |
 | 7 | A scenario whose growth is refused for memory fails only after about a minute. | An observation |

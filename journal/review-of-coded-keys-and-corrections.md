@@ -8,12 +8,12 @@ Of the vector kernels it read only the conversion of pairs. It did not read the 
 
 | | Severity | Finding | State |
 |---|---|---|---|
-| 1 | Medium | An approved abandonment of blocks ends the protection of an audit checkpoint, so a leader that deviates can get totals of two lists of one round. | Open |
+| 1 | Medium | An approved abandonment of blocks ends the protection of an audit checkpoint, so a leader that deviates can get totals of two lists of one round. | [Fixed](abandoning-lost-data.md#the-audit-checkpoint) |
 | 2 | Medium | With operators' noise, an early round can exceed the bound of 2^-40 on a wrong row, by up to 2^13 at 2,000,000 rows. | Fixed: the noise sets a minimum width |
 | 3 | Low | A checksum that passes the range check can steer a correction, and so triple the norm of its own row. | Documented |
 | 4 | Low | The bound on a wrong row omitted rows of 4 bits. | Documented |
 | 5 | Low | The leader chooses the version of each index, and workers' keys can raise a phone's minimum version. | Documented |
-| 6 | Low | A relay may name one lease any number of times, and the helper allocates 43 KB for each. | Open; denial of service by an operator is not defended |
+| 6 | Low | A relay may name one lease any number of times, and the helper allocates 43 KB for each. | Fixed: at most one continuation for each token |
 
 Apart from finding 2, nothing that was read gives a wrong sum, loses data, or leaks to operators that follow the protocol.
 
