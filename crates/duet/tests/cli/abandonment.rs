@@ -412,3 +412,24 @@ async fn a_recovered_helper_continues_from_no_version_before_its_audit_checkpoin
     abandon_at_both(directory, "The deployment continues from version 2.").await;
     assert_eq!(phones.count_updates(Version(4)).await, 4);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the row has lost its status")]
+    async fn a_seeded_track_of_a_lost_shard_stays_seeded() {
+        let (directory, cluster) = start_cluster(|options| options.parameters.options.assigned_rows = Some(10)).await;
+        let (directory, phones) = (directory.path(), open_phones(directory.path()));
+        crate::tracks::write_tracks(directory, "new.npy", 1, 1);
+        run_duet(directory, "catalog add new.npy --config leader/duet.toml").await;
+        complete_round(&phones).await;
+        delete_copies(&cluster, &["shard-2-0-", "serving-2-0-"]);
+        abandon_at_both(directory, "Shards 0 return to their rows in version 1.").await;
+        let mut phone = phones.open_phone(MemoryStorage::default());
+        phone.raise_min_version(Version(3)).await.unwrap();
+        let row = phone.fetch_rows(&[10]).await.unwrap().rows[0].unwrap();
+        assert_eq!(TrackStatus::from_fetched_row(&row), TrackStatus::Seeded, "the row has lost its status");
+    }
+}
