@@ -91,3 +91,17 @@ This variant was measured, and is not in the product, because it makes rounds 0 
 The causes of the regressions were not isolated. Probably a row that starts late after a reversal is marked and loses one more round of learning, and the growth correction admits a forged hit in round 1.
 
 Still narrower limits reverse honest rows. A bias limit of `0.125 n + 2.8 sqrt(n)` with a surge margin of 1 took the tuned upload on Amazon to 2.5%, but 24 honest MovieLens rows failed at 3 rounds an epoch.
+
+## The marks against forged counts in 0.5.0
+
+| The mark | Is set | A phone |
+|---|---|---|
+| Gives the **confirmed rate**: the recent contributions without surges | From a surge until the next round confirms it, or the row has had 16 times as many other contributions | Believes no higher rate. |
+| **Closes** the row | If its lanes make it frequent only with imported raters, or its traffic has not lasted | Treats the row as rare. |
+| Gives the rate of a restored row | For two epochs after an exact restore of a row that had traffic | Uses it in place of its own measurement. |
+
+Traffic has lasted if, in the current and the preceding epoch, `rounds_per_epoch / 8` rounds had 4 or more contributions, and at least 13. One device can be in 12 of those rounds, so it cannot make a rare row frequent.
+On a row that is frequent anyway, it can raise the rate by what it claims, which at 200 rounds an epoch is less than one contribution a round.
+
+Several devices can make a rare row frequent (`many_forging_devices_make_no_rater_repeat_a_rare_row`). So can one if an epoch has fewer than 26 rounds, because 3 rounds are then enough, or 2 in an epoch of up to 4.
+With one round an epoch, the confirmed rate is the highest that two recent rounds attest.
