@@ -134,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [0.5.0 against 0.4.0 on one idle machine](one-machine-comparison.md)
 - [The round on separate machines](round-on-separate-machines.md)
 - [Where a round's time goes](where-the-time-goes.md)
+- [The runs of release 0.5.0 on separate machines](release-runs.md)
 
 ## Reviews and independent tests, by language models
 

@@ -111,8 +111,17 @@ That was a serving worker, which spent only 1.8 s of it evaluating.
 
 **The question.** Do 444 cores publish 750 updates a second within 6 GiB a worker, and what do a dead disk, three killed workers and a failover cost? Roles and even ranges need the full number of workers.
 
-Commit `1110c0d8` and `fleet-30m.toml` with 2,400 sessions in progress, on 54 workers for each operator in 5 ranges, 70 ms apart. These were Zen 4 hyperthreads too. It is one run, and
-[docs/reference/scaling.md](../docs/reference/scaling.md#a-catalog-of-30000000-rows) has each round. The tables are of the third round, the only one with predicted widths and no fault. It starts with the publication of a round of 16 bits.
+Commit `1110c0d8` and `fleet-30m.toml` with 2,400 sessions in progress, on 54 workers for each operator in 5 ranges, 70 ms apart. These were Zen 4 hyperthreads too. It is one run, and [a later one](release-runs.md#30000000-rows) replaces it.
+The largest worker took 4.6 GiB of memory, and a phone sent 273 KB.
+
+| Round | Updates a second | Seal to publication, s | Fetch p99, with the waits of refused phones, s | Upload p99, s | Refused uploads |
+|---|---|---|---|---|---|
+| First, with 16 bits | 260 | 22.9 | 28 | 7.3 | 52 |
+| Second, with 16 bits | 238 | 29.9 | 35 | 10.9 | 246 |
+| Third | 410 | 7.5 | 19 | 6.7 | 0 |
+| Fourth, with faults | 435 | 7.7, mostly without load | 17 | 7.5 | 170 |
+
+The other tables are of the third round, the only one with predicted widths and no fault. It starts with the publication of a round of 16 bits.
 With 99% of the rows at 4 bits, which need 3 blocks, an operator computes 7.9 × 10^12 blocks a round, apart from the range check.
 
 | | |
