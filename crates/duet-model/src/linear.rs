@@ -6,6 +6,12 @@ use crate::DIMENSION;
 pub type Vector = [f32; DIMENSION];
 pub(crate) type Matrix = [Vector; DIMENSION];
 
+pub(crate) const BLOCK_VECTOR_COUNT: usize = 8;
+
+/// Several vectors, component by component, so that their inner products need no sum across the lanes of a register.
+#[derive(Clone)]
+pub(crate) struct VectorBlock([[f32; BLOCK_VECTOR_COUNT]; DIMENSION]);
+
 /// The factor `L` of a positive definite matrix `L L^T`.
 pub(crate) struct Cholesky {
     /// Row `i` has the `i + 1` entries up to the diagonal.
@@ -18,9 +24,16 @@ thread_local! {
     pub(crate) static PRODUCT_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
-/// Returns the inner product, from eight partial sums in a fixed order. Constant bounds let the compiler unroll it.
+/// Returns the inner product, from eight partial sums in a fixed order.
 #[inline(always)]
 pub fn dot(left: &Vector, right: &Vector) -> f32 {
+    let sums = compute_partial_sums(left, right);
+    sums[0] + sums[1] + sums[2] + sums[3] + sums[4] + sums[5] + sums[6] + sums[7]
+}
+
+/// Next to the additions of [`dot`], the compiler would use only two lanes of each register.
+#[inline(never)]
+fn compute_partial_sums(left: &Vector, right: &Vector) -> [f32; 8] {
     #[cfg(test)]
     PRODUCT_COUNT.set(PRODUCT_COUNT.get() + DIMENSION);
     let mut sums = [0.0; 8];
@@ -29,7 +42,42 @@ pub fn dot(left: &Vector, right: &Vector) -> f32 {
             sums[index] += left[8 * chunk + index] * right[8 * chunk + index];
         }
     }
-    sums[0] + sums[1] + sums[2] + sums[3] + sums[4] + sums[5] + sums[6] + sums[7]
+    sums
+}
+
+impl VectorBlock {
+    /// Transposes each [`BLOCK_VECTOR_COUNT`] of `vectors`. The last block is padded with zeros.
+    pub fn from_vectors(vectors: impl IntoIterator<Item = Vector>) -> Vec<Self> {
+        let mut blocks = Vec::new();
+        for (index, vector) in vectors.into_iter().enumerate() {
+            blocks.resize(index / BLOCK_VECTOR_COUNT + 1, Self([[0.0; _]; _]));
+            for (components, value) in blocks[index / BLOCK_VECTOR_COUNT].0.iter_mut().zip(vector) {
+                components[index % BLOCK_VECTOR_COUNT] = value;
+            }
+        }
+        blocks
+    }
+
+    /// Returns the [`dot`] of `other` with each vector, with the same rounding.
+    #[inline(never)]
+    pub fn compute_products(&self, other: &Vector) -> [f32; BLOCK_VECTOR_COUNT] {
+        #[cfg(test)]
+        PRODUCT_COUNT.set(PRODUCT_COUNT.get() + DIMENSION * BLOCK_VECTOR_COUNT);
+        let mut products = [0.0; BLOCK_VECTOR_COUNT];
+        for offset in 0..8 {
+            let mut sums = [0.0; BLOCK_VECTOR_COUNT];
+            for chunk in 0..DIMENSION / 8 {
+                let (components, factor) = (&self.0[8 * chunk + offset], other[8 * chunk + offset]);
+                for index in 0..BLOCK_VECTOR_COUNT {
+                    sums[index] += components[index] * factor;
+                }
+            }
+            for index in 0..BLOCK_VECTOR_COUNT {
+                products[index] += sums[index];
+            }
+        }
+        products
+    }
 }
 
 /// Adds `factor * source` to `target`.
@@ -135,7 +183,23 @@ impl Cholesky {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    #[test]
+    fn a_block_gives_exactly_the_inner_products_of_its_vectors() {
+        for vector_count in 0..40 {
+            let mut rng = ChaCha12Rng::seed_from_u64(vector_count as u64);
+            let mut draw_vector = || -> Vector { std::array::from_fn(|_| rng.random_range(-1.0..1.0)) };
+            let (other, vectors) = (draw_vector(), Vec::from_iter((0..vector_count).map(|_| draw_vector())));
+            let mut expected = Vec::from_iter(vectors.iter().map(|vector| dot(vector, &other)));
+            expected.resize(vectors.len().next_multiple_of(BLOCK_VECTOR_COUNT), 0.0);
+            let blocks = VectorBlock::from_vectors(vectors);
+            assert_eq!(Vec::from_iter(blocks.iter().flat_map(|block| block.compute_products(&other))), expected);
+        }
+    }
 
     #[test]
     fn the_inverse_and_the_cholesky_factor_undo_the_product() {

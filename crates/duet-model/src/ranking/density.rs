@@ -2,8 +2,8 @@
 //!
 //! Without them, a listener's few tracks in a popular cluster outvote all the others, and that cluster fills the list.
 
-use super::record::compute_similarity;
-use crate::linear::Vector;
+use super::record::compute_similarities;
+use crate::linear::{BLOCK_VECTOR_COUNT, Vector, VectorBlock};
 
 /// The size of the popularity-weighted sample by which densities are estimated.
 const LANDMARK_COUNT: usize = 4_096;
@@ -15,7 +15,11 @@ const MIN_DENSITY: f32 = 0.05;
 type Masses = [f32; ITERATION_COUNT];
 
 /// A sample of the catalog.
-pub(super) struct Landmarks(pub Vec<Landmark>);
+pub(super) struct Landmarks {
+    pub members: Vec<Landmark>,
+    /// The directions of `members`.
+    blocks: Vec<VectorBlock>,
+}
 
 pub(super) struct Landmark {
     /// A track does not count toward its own density.
@@ -29,22 +33,26 @@ impl Landmarks {
     pub fn new(popularities: impl Iterator<Item = f32> + Clone, get_direction: impl Fn(u32) -> Vector) -> Self {
         let (ids, weights) = sample_landmarks(popularities);
         let create_landmark = |id| Landmark { id, direction: get_direction(id), masses: Masses::default() };
-        let mut landmarks = Self(ids.into_iter().map(create_landmark).collect());
+        let mut landmarks = Self::from_members(ids.into_iter().map(create_landmark).collect());
         let mut scales = vec![1.0; weights.len()];
         for iteration in 0..ITERATION_COUNT {
-            for (landmark, (weight, scale)) in landmarks.0.iter_mut().zip(weights.iter().zip(&scales)) {
+            for (landmark, (weight, scale)) in landmarks.members.iter_mut().zip(weights.iter().zip(&scales)) {
                 landmark.masses[iteration] = weight * scale;
             }
             let get_density = |own: &Landmark| landmarks.compute_densities(own.id, &own.direction)[iteration];
-            let densities = Vec::from_iter(landmarks.0.iter().map(get_density));
+            let densities = Vec::from_iter(landmarks.members.iter().map(get_density));
             let total: f32 = densities.iter().zip(&weights).map(|(density, weight)| density * weight).sum();
             let mean_density = (total / LANDMARK_COUNT as f32).max(1e-12);
-            landmarks.0.iter_mut().for_each(|landmark| landmark.masses[iteration] /= mean_density);
+            landmarks.members.iter_mut().for_each(|landmark| landmark.masses[iteration] /= mean_density);
             for (scale, density) in scales.iter_mut().zip(densities) {
                 *scale = refine_scale(*scale, density / mean_density);
             }
         }
         landmarks
+    }
+
+    pub fn from_members(members: Vec<Landmark>) -> Self {
+        Self { blocks: VectorBlock::from_vectors(members.iter().map(|landmark| landmark.direction)), members }
     }
 
     /// Returns the scale of the track `id`, rounded down to the 16 bits that an index stores.
@@ -55,9 +63,11 @@ impl Landmarks {
 
     fn compute_densities(&self, id: u32, direction: &Vector) -> Masses {
         let mut densities = Masses::default();
-        for landmark in &self.0 {
-            let similarity = compute_similarity(direction, &landmark.direction) * f32::from(landmark.id != id);
-            densities.iter_mut().zip(landmark.masses).for_each(|(density, mass)| *density += mass * similarity);
+        for (block, landmarks) in self.blocks.iter().zip(self.members.chunks(BLOCK_VECTOR_COUNT)) {
+            for (landmark, similarity) in landmarks.iter().zip(compute_similarities(direction, block)) {
+                let similarity = similarity * f32::from(landmark.id != id);
+                densities.iter_mut().zip(landmark.masses).for_each(|(density, mass)| *density += mass * similarity);
+            }
         }
         densities
     }

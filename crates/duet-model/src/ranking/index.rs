@@ -4,10 +4,10 @@ use std::sync::OnceLock;
 
 use super::density::Landmarks;
 use super::prediction::predict_standardized;
-use super::record::{Record, compute_similarity};
+use super::record::{Record, compute_similarities};
 use super::taste::compute_weight;
 use crate::gram::{Gram, Ridge, Whitening};
-use crate::linear::{add_scaled, dot, normalize};
+use crate::linear::{BLOCK_VECTOR_COUNT, VectorBlock, add_scaled, dot, normalize};
 use crate::row::{DIMENSION, LANE_COUNT, Row};
 use crate::scorer::{RatedPositions, Scorer, retain_best};
 use crate::settings::Settings;
@@ -80,13 +80,15 @@ impl Scorer for TrackIndex {
     }
 
     fn score_candidates(&self, listener: &RatedPositions, candidates: Vec<usize>, count: usize) -> Vec<(usize, f32)> {
-        let (mut taste, mut rated) = ([0.0; DIMENSION], Vec::new());
+        let (mut taste, mut weights) = ([0.0; DIMENSION], Vec::new());
         for rating in &listener.ratings {
             let record = &self.records[rating.position];
             let weight = compute_weight(self.settings.standardize_rating(rating.value), rating.age);
             add_scaled(&mut taste, weight * record.length, &record.direction);
-            rated.push((record, weight * self.get_scale(rating.position)));
+            weights.push(weight * self.get_scale(rating.position));
         }
+        let blocks =
+            VectorBlock::from_vectors(listener.ratings.iter().map(|rating| self.records[rating.position].direction));
         let taste = normalize(&taste);
         let compute_affinity = |record: &Record| record.length * dot(&record.direction, &taste).max(MIN_TASTE_COSINE);
         let mut scored = Vec::from_iter(
@@ -95,10 +97,12 @@ impl Scorer for TrackIndex {
         retain_best(&mut scored, count.max(RERANK_COUNT));
         for (position, score) in &mut scored {
             let (record, affinity) = (&self.records[*position], score.max(f32::MIN_POSITIVE));
-            let similarity: f32 = rated
-                .iter()
-                .map(|(other, weight)| weight * compute_similarity(&record.direction, &other.direction))
-                .sum();
+            let mut similarity = 0.0;
+            for (block, weights) in blocks.iter().zip(weights.chunks(BLOCK_VECTOR_COUNT)) {
+                for (weight, term) in weights.iter().zip(compute_similarities(&record.direction, block)) {
+                    similarity += weight * term;
+                }
+            }
             *score = libm::logf((similarity + BASE_SIMILARITY) * self.get_scale(*position))
                 + POPULARITY_WEIGHT * libm::logf(record.popularity)
                 + AFFINITY_WEIGHT * libm::logf(affinity)

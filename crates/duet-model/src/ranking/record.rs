@@ -1,7 +1,7 @@
 //! What recommendations and predictions need of one track.
 
 use crate::gram::Whitening;
-use crate::linear::{Vector, dot, normalize};
+use crate::linear::{BLOCK_VECTOR_COUNT, Vector, VectorBlock, dot, normalize};
 use crate::ranking_row::RankedTrack;
 use crate::row::Row;
 use crate::settings::Settings;
@@ -29,12 +29,16 @@ impl Record {
     }
 }
 
-/// Returns `max(cosine, 0)^8` of two directions, which is near zero unless their tracks are close neighbors.
+/// Returns `max(cosine, 0)^8` of `direction` and each one in `block`, which is near zero unless their tracks are close neighbors.
 #[inline]
-pub(super) fn compute_similarity(left: &Vector, right: &Vector) -> f32 {
+pub(super) fn compute_similarities(direction: &Vector, block: &VectorBlock) -> [f32; BLOCK_VECTOR_COUNT] {
     /// Keeps the power out of the subnormal numbers, on which processors are slow.
     const MIN_COSINE: f32 = 0.01;
-    let cosine = dot(left, right).max(MIN_COSINE);
-    let square = cosine * cosine;
-    (square * square) * (square * square)
+    let mut values = block.compute_products(direction);
+    for value in &mut values {
+        let cosine = value.max(MIN_COSINE);
+        let square = cosine * cosine;
+        *value = (square * square) * (square * square);
+    }
+    values
 }

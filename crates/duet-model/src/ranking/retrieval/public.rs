@@ -10,9 +10,9 @@ use super::entry::{Direction, Entry, Page, ShortFloat, decode_length};
 use super::shape::FETCHED_PAGE_COUNT;
 use crate::gram::Gram;
 use crate::library::Library;
-use crate::linear::{Vector, dot_slices};
+use crate::linear::{BLOCK_VECTOR_COUNT, Vector, VectorBlock, dot_slices};
 use crate::ranking::density::{ITERATION_COUNT, Landmark, Landmarks};
-use crate::ranking::record::compute_similarity;
+use crate::ranking::record::compute_similarities;
 use crate::ranking::taste::compute_weight;
 use crate::row::Row;
 use crate::session::MAX_RATING_COUNT;
@@ -21,8 +21,6 @@ use crate::status::is_available;
 
 /// A cluster states the longest length in its pages at these offsets.
 const STATED_OFFSETS: [u32; 4] = [0, 2, 8, 32];
-/// The tracks that are compared with a centroid while it is in the processor's cache.
-const BLOCK_TRACK_COUNT: usize = 8;
 /// Gives a listener without ratings the pages with the longest embeddings.
 const MIN_TOTAL: f32 = 1e-20;
 
@@ -66,7 +64,7 @@ impl PublicIndex {
         let encode_landmark = |landmark: &Landmark| {
             (landmark.id, entries[landmark.id as usize].direction, landmark.masses.map(ShortFloat::new))
         };
-        let landmarks = landmarks.0.iter().map(encode_landmark).collect();
+        let landmarks = landmarks.members.iter().map(encode_landmark).collect();
         let public = Self { gram: gram.clone(), tracks: Vec::new(), landmarks, clusters };
         // A phone computes the scales of other tracks from the rounded landmarks too.
         let landmarks = public.decode_landmarks();
@@ -137,16 +135,17 @@ impl PublicIndex {
     fn compute_affinities(&self, tracks: &[(Vector, f32)]) -> Vec<f32> {
         let centroids = Vec::from_iter(self.clusters.iter().map(|cluster| cluster.centroid.decode()));
         let mut totals = vec![MIN_TOTAL; centroids.len()];
-        let mut similarities = vec![[0.0; BLOCK_TRACK_COUNT]; centroids.len()];
-        for block in tracks.chunks(BLOCK_TRACK_COUNT) {
-            let mut factors = [0.0; BLOCK_TRACK_COUNT];
+        let mut similarities = vec![[0.0; BLOCK_VECTOR_COUNT]; centroids.len()];
+        let blocks = VectorBlock::from_vectors(tracks.iter().map(|(direction, _)| *direction));
+        for (block, tracks) in blocks.iter().zip(tracks.chunks(BLOCK_VECTOR_COUNT)) {
+            let (mut sums, mut factors) = ([0.0; BLOCK_VECTOR_COUNT], [0.0; BLOCK_VECTOR_COUNT]);
             for (centroid, similarities) in centroids.iter().zip(&mut similarities) {
-                for (index, (direction, _)) in block.iter().enumerate() {
-                    similarities[index] = compute_similarity(centroid, direction);
-                    factors[index] += similarities[index];
-                }
+                *similarities = compute_similarities(centroid, block);
+                sums.iter_mut().zip(similarities).for_each(|(sum, similarity)| *sum += *similarity);
             }
-            factors.iter_mut().zip(block).for_each(|(factor, (_, weight))| *factor = weight / *factor);
+            for (index, (_, weight)) in tracks.iter().enumerate() {
+                factors[index] = weight / sums[index];
+            }
             totals
                 .iter_mut()
                 .zip(&similarities)
@@ -161,7 +160,7 @@ impl PublicIndex {
             direction: direction.decode(),
             masses: masses.map(ShortFloat::decode),
         };
-        Landmarks(self.landmarks.iter().map(decode).collect())
+        Landmarks::from_members(self.landmarks.iter().map(decode).collect())
     }
 }
 
