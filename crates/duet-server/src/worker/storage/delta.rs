@@ -4,6 +4,7 @@
 //! alike, and a wrong delta is a damaged copy. It starts with the hash of its blob, which no whole blob can. It
 //! ends with the hash of its other bytes, by which it can be reconstructed from damaged copies.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 
@@ -13,6 +14,7 @@ use duet_dpf::{ROW_BYTES, SERVING_ROW_BYTES};
 use duet_ledger::BlobId;
 use duet_protocol::{Digest, Payload, hash_bytes};
 use duet_transport::MAX_BULK_MESSAGE_BYTES;
+use zstd::bulk::Decompressor;
 
 use super::reconstruction::reconstruct_blob;
 
@@ -26,6 +28,11 @@ const WORD_BYTES: usize = size_of::<i32>();
 const COMPRESSION_LEVEL: i32 = 1;
 /// Spans a base's trailer and the new one.
 const TRAILER_WINDOW_LOG: u32 = 24;
+
+thread_local! {
+    /// Creating one executes `cpuid`, which traps in a virtual machine, and a read needs it for each delta of its chain.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The contents of a blob's file, and then of each base in turn.
 pub(super) type Chain = Vec<(BlobId, Payload)>;
@@ -105,7 +112,7 @@ pub(crate) fn apply_delta(bytes: &mut Vec<u8>, delta: &[u8]) -> Result<()> {
         bytes.len()
     );
     let body_bytes = row_count.div_ceil(8) + changed_count * row_bytes;
-    let body = zstd::bulk::decompress(&rows, body_bytes)?;
+    let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&rows, body_bytes))?;
     ensure!(body.len() == body_bytes, "the delta's rows have {} bytes, expected {body_bytes}", body.len());
     let (bitmap, planes) = body.split_at(row_count.div_ceil(8));
     let (word_count, plane_bytes) = (row_bytes / WORD_BYTES, planes.len() / WORD_BYTES);
@@ -140,12 +147,13 @@ pub(super) fn apply_deltas(mut bytes: Vec<u8>, deltas: &[(BlobId, Payload)]) -> 
     Ok(bytes)
 }
 
-pub(super) fn decode_chain(chain: &[(BlobId, Payload)]) -> Result<Vec<u8>> {
-    let ((_, whole), deltas) = chain.split_last().expect("a chain has the file of its blob");
-    apply_deltas(whole.to_vec(), deltas)
+/// Applies the deltas of `chain` in the buffer of its whole file, unless that is shared.
+pub(super) fn decode_chain(mut chain: Chain) -> Result<Vec<u8>> {
+    let (_, Payload(whole)) = chain.pop().expect("a chain has the file of its blob");
+    apply_deltas(whole.into(), &chain)
 }
 
-pub(super) fn decode_verified_chain(chain: &Chain) -> Result<Vec<u8>> {
+pub(super) fn decode_verified_chain(chain: Chain) -> Result<Vec<u8>> {
     let (id, bytes) = (chain[0].0, decode_chain(chain)?);
     ensure!(has_hash(id, &bytes), "the delta does not give {id:?}");
     Ok(bytes)

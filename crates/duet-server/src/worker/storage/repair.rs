@@ -117,7 +117,7 @@ impl Storage {
         if chain.len() == 1 {
             return Ok(chain.remove(0).1);
         }
-        let bytes = self.compute.run(Priority::Evaluation, move || decode_verified_chain(&chain)).await;
+        let bytes = self.compute.run(Priority::Evaluation, move || decode_verified_chain(chain)).await;
         bytes.map(Payload::from).map_err(|error| (1, format!("; {error:#}")))
     }
 

@@ -83,7 +83,7 @@ impl BlobStore {
         self.load_headers(key).await;
         let mut chain = self.read_chain(base, self.choose_base_read(&id)).await.ok()?;
         chain.insert(0, (id, delta));
-        self.compute.run(Priority::Publication, move || decode_verified_chain(&chain).ok().map(Payload::from)).await
+        self.compute.run(Priority::Publication, move || decode_verified_chain(chain).ok().map(Payload::from)).await
     }
 
     /// Returns the delta of the blob `id` against the nearest version on this disk, if it is an exact shard and has one. The
@@ -151,7 +151,8 @@ impl BlobStore {
         if let [(_, bytes)] = &chain[..] {
             return Ok(bytes.clone());
         }
-        let decode = move || decode_chain(&chain).map_or_else(|_| chain[0].1.clone(), Payload::from);
+        let own_file = chain[0].1.clone();
+        let decode = move || decode_chain(chain).map_or(own_file, Payload::from);
         Ok(self.compute.run(Priority::Publication, decode).await)
     }
 
@@ -275,12 +276,12 @@ impl BlobStore {
 
     /// Replaces the file of `id` by a delta against its ancestor `new_base`, or by its whole bytes. A damaged chain stays.
     async fn rebase_file(&self, key: FamilyKey, id: BlobId, new_base: BlobId) -> io::Result<()> {
-        let chain = self.read_chain(id, ReadMode::Cached).await?;
+        let mut chain = self.read_chain(id, ReadMode::Cached).await?;
         let rebase = move || {
-            let (deltas, base_chain) = chain.split_at(chain.iter().position(|(other, _)| *other == new_base)?);
-            let base_bytes = decode_chain(base_chain).ok()?;
-            let bytes = apply_deltas(base_bytes.clone(), deltas).ok().filter(|bytes| has_hash(id, bytes))?;
             let row_count = DeltaHeader::parse(id, &chain[0].1)?.row_count as usize;
+            let base_bytes =
+                decode_chain(chain.split_off(chain.iter().position(|(other, _)| *other == new_base)?)).ok()?;
+            let bytes = apply_deltas(base_bytes.clone(), &chain).ok().filter(|bytes| has_hash(id, bytes))?;
             Some((encode_verified_delta((id, &bytes), (new_base, &base_bytes), row_count), Payload::from(bytes)))
         };
         let Some((delta, bytes)) = self.compute.run(Priority::Evaluation, rebase).await else { return Ok(()) };
