@@ -7,6 +7,7 @@ use super::entry::Entry;
 use super::public::get_weight;
 use crate::gram::Gram;
 use crate::library::Library;
+use crate::linear::Vector;
 use crate::predictor::{Predictor, Recommendation};
 use crate::ranking::TrackIndex;
 use crate::row::Row;
@@ -16,6 +17,7 @@ use crate::settings::Settings;
 pub struct IndexedPredictor {
     settings: Settings,
     index: Index,
+    centroids: Vec<Vector>,
     entries: Vec<Entry>,
     scorer: Arc<TrackIndex>,
     predictor: Predictor,
@@ -29,7 +31,14 @@ impl IndexedPredictor {
         let records = entries.iter().map(|entry| (entry.decode(), None));
         let scorer = Arc::new(TrackIndex::from_records(settings, records, Some(index.public.decode_landmarks())));
         let predictor = Predictor::from_scorer((0..entries.len() as u32).collect(), scorer.clone());
-        Self { settings: settings.clone(), index, entries, scorer, predictor }
+        Self {
+            settings: settings.clone(),
+            centroids: index.public.decode_centroids(),
+            index,
+            entries,
+            scorer,
+            predictor,
+        }
     }
 
     /// Does the same as [`Predictor::rank_tracks`], among the tracks that a refresh for `library` caches.
@@ -47,8 +56,10 @@ impl IndexedPredictor {
                 get_weight(&self.settings, library, index) * self.scorer.get_scale(position),
             )
         });
-        let paged =
-            public.select_pages(&Vec::from_iter(rated_tracks)).into_iter().flat_map(|index| &pages[index as usize]);
+        let paged = public
+            .select_pages(&self.centroids, &Vec::from_iter(rated_tracks))
+            .into_iter()
+            .flat_map(|index| &pages[index as usize]);
         let rows = public.tracks.iter().map(|(entry, _)| entry).chain(paged).filter_map(Entry::get_row);
         self.predictor.rank_positions(
             library,

@@ -95,18 +95,19 @@ impl PublicIndex {
                 get_row(index).map_or(0.0, |_| get_weight(settings, library, index)) * scale.decode(),
             )
         });
-        let page_indices = self.select_pages(&Vec::from_iter(weighted_tracks));
+        let page_indices = self.select_pages(&self.decode_centroids(), &Vec::from_iter(weighted_tracks));
         let tracks = tracks.iter().enumerate().filter_map(|(index, track)| get_row(index).map(|_| *track));
         OwnTracks { tracks: tracks.collect(), page_indices }
     }
 
     /// Returns the pages with the highest priority for rated `tracks`, each of which has its rating's weight times its scale.
-    pub(super) fn select_pages(&self, tracks: &[(Vector, f32)]) -> Vec<u32> {
+    /// `centroids` are the result of [`Self::decode_centroids`].
+    pub(super) fn select_pages(&self, centroids: &[Vector], tracks: &[(Vector, f32)]) -> Vec<u32> {
         let page_count: u32 = self.clusters.iter().map(|cluster| u32::from(cluster.page_count)).sum();
         if page_count as usize <= FETCHED_PAGE_COUNT {
             return (0..page_count).collect();
         }
-        let affinities = self.compute_affinities(tracks);
+        let affinities = Self::compute_affinities(centroids, tracks);
         // The bits of positive numbers have their order.
         let describe_page = |cluster: usize, offset: u32, page_index: u32| {
             (
@@ -132,8 +133,7 @@ impl PublicIndex {
     }
 
     /// Each track divides its weight among the clusters by their similarity to it. Returns the root of each cluster's total.
-    fn compute_affinities(&self, tracks: &[(Vector, f32)]) -> Vec<f32> {
-        let centroids = Vec::from_iter(self.clusters.iter().map(|cluster| cluster.centroid.decode()));
+    fn compute_affinities(centroids: &[Vector], tracks: &[(Vector, f32)]) -> Vec<f32> {
         let mut totals = vec![MIN_TOTAL; centroids.len()];
         let mut similarities = vec![[0.0; BLOCK_VECTOR_COUNT]; centroids.len()];
         let blocks = VectorBlock::from_vectors(tracks.iter().map(|(direction, _)| *direction));
@@ -152,6 +152,10 @@ impl PublicIndex {
                 .for_each(|(total, similarities)| *total += dot_slices(&factors, similarities));
         }
         totals.into_iter().map(f32::sqrt).collect()
+    }
+
+    pub(super) fn decode_centroids(&self) -> Vec<Vector> {
+        self.clusters.iter().map(|cluster| cluster.centroid.decode()).collect()
     }
 
     pub(super) fn decode_landmarks(&self) -> Landmarks {
