@@ -87,6 +87,14 @@ impl GramSums {
         self
     }
 
+    /// Reverses [`Self::add_sums`].
+    pub fn subtract_sums(mut self, other: &Self) -> Self {
+        self.products.iter_mut().zip(other.products.iter()).for_each(|(sum, term)| *sum = sum.wrapping_sub(*term));
+        self.count_sum = self.count_sum.wrapping_sub(other.count_sum);
+        self.squared_count_sum = self.squared_count_sum.wrapping_sub(other.squared_count_sum);
+        self
+    }
+
     /// Returns the matrix of the version whose rows are all in these sums.
     pub fn compute_gram(&self) -> Gram {
         let diagonal = (0..DIMENSION).map(|index| i128::from(self.products[get_row_start(index) + index]));

@@ -1,5 +1,7 @@
 //! What the operators do with a round's sums, for a whole model in memory.
 
+use std::borrow::Cow;
+
 use duet_dpf::serve_row;
 use duet_model::{CheckPeriod, Findings, Guard, GuardOptions, GuardState, MARK_LANE, Row, RowAssignment, TrackStatus};
 use duet_protocol::Parameters;
@@ -28,10 +30,9 @@ impl GuardedModel {
         Self { rows, findings: Findings::default(), shards: Vec::new() }
     }
 
-    /// Returns the next version. `parameters` are those in force.
-    pub fn apply_round(&self, parameters: &Parameters, total: &RoundTotal) -> Self {
-        let mut next = Self::new(self.rows.clone());
-        add_update(&mut next.rows, &self.findings.reversals);
+    /// Returns the next version. Its rows take the memory of `total.sums`. `parameters` are those in force.
+    pub fn apply_round(&self, parameters: &Parameters, total: RoundTotal) -> Self {
+        let (mut next, base_rows) = (Self::new(total.sums), self.compute_corrected_rows());
         let options = GuardOptions {
             catalog_rows: parameters.catalog_rows,
             max_staleness: parameters.max_staleness,
@@ -47,7 +48,7 @@ impl GuardedModel {
                     .start_round(&mut state, total.round, total.upload_count, range.len())
                     .with_quality_row(parameters.options.quality_row, range.clone());
                 for (offset, index) in (0..).zip(range.start as usize..range.end as usize) {
-                    check.inspect_row(offset, &next.rows[index], &total.sums[index]);
+                    check.inspect_row(offset, &base_rows[index], &next.rows[index]);
                 }
                 (check.finish(), range.start, state)
             };
@@ -57,8 +58,26 @@ impl GuardedModel {
                 next.shards.push((first_row, state));
             }
         }
-        next.rows.iter_mut().zip(&total.sums).for_each(|(row, sum)| add_lanes(row, sum));
+        next.rows.par_iter_mut().zip(&*base_rows).for_each(|(row, base_row)| add_lanes(row, base_row));
         next
+    }
+
+    /// Returns the rows without the changes that the guard has marked in them.
+    pub fn compute_corrected_rows(&self) -> Cow<'_, [Row]> {
+        let mut rows = Cow::from(&self.rows);
+        if !self.findings.reversals.is_empty() {
+            add_update(rows.to_mut(), &self.findings.reversals);
+        }
+        rows
+    }
+
+    /// Returns the indices at which [`Self::fetch_row`] may differ from that of `other`.
+    pub fn list_changed_rows(&self, other: &Self) -> Vec<u32> {
+        let is_changed = |index: &u32| {
+            self.rows[*index as usize] != other.rows[*index as usize]
+                || [self, other].iter().any(|model| model.findings.marks.contains_key(index))
+        };
+        (0..self.rows.len() as u32).into_par_iter().filter(is_changed).collect()
     }
 
     /// Returns the public checked rows of `version`, which is this one or an admissible earlier one.

@@ -33,6 +33,10 @@ pub struct PlaintextBackend<'a> {
     versions: VecDeque<GuardedModel>,
     /// The Gram matrix of each of `versions`.
     grams: VecDeque<Option<Gram>>,
+    /// The sums behind the first of `grams`, unless the settings or the rows have been replaced since.
+    gram_sums: Option<GramSums>,
+    /// The rows of the version that was dropped last. Reusing their memory saves a round's page faults.
+    spare_rows: Vec<Row>,
     max_staleness: usize,
     /// The uploads that precede those of the next round's users. One without a device gets no check.
     added_uploads: Vec<(Option<Device>, UploadRows)>,
@@ -59,6 +63,8 @@ impl<'a> PlaintextBackend<'a> {
             participations,
             versions: [GuardedModel::new(rows)].into(),
             grams: [None].into(),
+            gram_sums: None,
+            spare_rows: Vec::new(),
             max_staleness: 0,
             added_uploads: Vec::new(),
             admission: Admission::default(),
@@ -86,12 +92,12 @@ impl<'a> PlaintextBackend<'a> {
 
     /// Starts from an imported version 0.
     pub fn with_initial_rows(self, rows: Vec<Row>) -> Self {
-        Self { versions: [GuardedModel::new(rows)].into(), ..self }
+        Self { versions: [GuardedModel::new(rows)].into(), gram_sums: None, ..self }
     }
 
     /// Changes the settings from the next round on, as `duet parameters` does. No phone trains on an earlier version.
     pub fn change_settings(&mut self, settings: Settings) {
-        self.changed_settings = Some(settings);
+        (self.changed_settings, self.gram_sums) = (Some(settings), None);
         self.versions.truncate(1);
     }
 
@@ -102,9 +108,7 @@ impl<'a> PlaintextBackend<'a> {
 
     /// Returns the latest version without the changes that the guard has marked in it.
     pub fn compute_corrected_rows(&self) -> Vec<Row> {
-        let mut rows = self.get_latest_rows().to_vec();
-        add_update(&mut rows, &self.get_findings().reversals);
-        rows
+        self.versions[0].compute_corrected_rows().into_owned()
     }
 
     /// Returns what the guard found in the latest round.
@@ -121,7 +125,7 @@ impl<'a> PlaintextBackend<'a> {
     pub fn restore_rows(&mut self, rows: Vec<Row>) {
         self.versions.truncate(1);
         self.versions[0].rows = rows;
-        self.grams = [self.compute_latest_gram()].into();
+        self.grams = [self.update_gram()].into();
     }
 
     /// Returns the numbers of uploads that the range check and the device limit have stopped so far.
@@ -157,7 +161,9 @@ impl<'a> PlaintextBackend<'a> {
 
     /// Runs a round and shows each user's listed update to `observe_update`.
     pub fn run_observed_round(&mut self, round: u64, users: &[u32], mut observe_update: impl FnMut(u32, &Update)) {
-        let (parameters, sums) = (self.create_parameters(), vec![[0; _]; self.get_latest_rows().len()]);
+        let (parameters, mut sums) = (self.create_parameters(), std::mem::take(&mut self.spare_rows));
+        sums.clear();
+        sums.par_extend(rayon::iter::repeat_n([0; _], self.get_latest_rows().len()));
         let has_unchecked_uploads = self.added_uploads.iter().any(|(device, _)| device.is_none());
         let mut total = RoundTotal { round, upload_count: 0, has_unchecked_uploads, sums };
         self.admission.start_round(&parameters, round);
@@ -185,26 +191,40 @@ impl<'a> PlaintextBackend<'a> {
             }
         }
         self.add_operator_noise(&mut total.sums);
-        self.versions.push_front(self.versions[0].apply_round(&parameters, &total));
-        self.versions.truncate(self.max_staleness + 1);
-        self.grams.push_front(self.compute_latest_gram());
+        self.versions.push_front(self.versions[0].apply_round(&parameters, total));
+        let gram = self.update_gram();
+        self.grams.push_front(gram);
+        while self.versions.len() > self.max_staleness + 1 {
+            self.spare_rows = self.versions.pop_back().expect("there is a version").rows;
+        }
         self.grams.truncate(self.versions.len());
         self.quality_counts.extend(self.get_findings().quality.map(|counts| (round + 1, counts)));
     }
 
     /// Returns the Gram matrix that the operators publish with the latest version, if the rule has one.
-    fn compute_latest_gram(&self) -> Option<Gram> {
-        const SHARD_ROW_COUNT: u32 = 512;
-        let row_count = self.plan.get_row_count();
-        let shards = (0..row_count.div_ceil(SHARD_ROW_COUNT)).into_par_iter().map(|shard| {
-            let indices = shard * SHARD_ROW_COUNT..row_count.min((shard + 1) * SHARD_ROW_COUNT);
-            GramSums::from_rows(
-                self.get_settings(),
-                indices.map(|index| self.versions[0].fetch_row(index, self.get_assignment())),
-            )
+    ///
+    /// The sums are integers, so exchanging the terms of the changed rows gives exactly those of all rows.
+    fn update_gram(&mut self) -> Option<Gram> {
+        (self.get_settings().rule == Rule::Ranking).then_some(())?;
+        let (previous_sums, latest) = (self.gram_sums.take(), &self.versions[0]);
+        let exchange_terms = |(sums, previous): (GramSums, &GuardedModel)| {
+            let indices = latest.list_changed_rows(previous);
+            (2 * indices.len() < latest.rows.len()).then(|| {
+                sums.add_sums(&self.sum_gram(latest, &indices)).subtract_sums(&self.sum_gram(previous, &indices))
+            })
+        };
+        let sums = previous_sums.zip(self.versions.get(1)).and_then(exchange_terms);
+        let sums = sums.unwrap_or_else(|| self.sum_gram(latest, &Vec::from_iter(0..self.plan.get_row_count())));
+        Some(self.gram_sums.insert(sums).compute_gram())
+    }
+
+    fn sum_gram(&self, model: &GuardedModel, row_indices: &[u32]) -> GramSums {
+        const TASK_ROW_COUNT: usize = 512;
+        let parts = row_indices.par_chunks(TASK_ROW_COUNT).map(|indices| {
+            let rows = indices.iter().map(|&index| model.fetch_row(index, self.get_assignment()));
+            GramSums::from_rows(self.get_settings(), rows)
         });
-        (self.get_settings().rule == Rule::Ranking)
-            .then(|| shards.reduce(GramSums::default, |left, right| left.add_sums(&right)).compute_gram())
+        parts.reduce(GramSums::default, |left, right| left.add_sums(&right))
     }
 
     fn get_assignment(&self) -> RowAssignment {
@@ -283,5 +303,40 @@ impl Backend for PlaintextBackend<'_> {
 
     async fn get_rows(&mut self) -> Result<&[Row], Infallible> {
         Ok(self.get_latest_rows())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Dataset, GeneratorOptions, PlanOptions};
+
+    #[test]
+    fn the_updated_gram_sums_equal_those_of_all_rows_after_reversals_and_a_restore() {
+        const ROW_COUNT: u32 = 3_000;
+        for seed in 0..4 {
+            let (ratings_per_user, zipf_exponent) = (5..=20, 0.85);
+            let options =
+                GeneratorOptions { seed, user_count: 240, track_count: ROW_COUNT, ratings_per_user, zipf_exponent };
+            let dataset = Dataset::generate(&options);
+            let plan = Plan::new(
+                dataset,
+                PlanOptions { seed, max_round_size: 20, rule: Rule::Ranking, ..PlanOptions::default() },
+            );
+            let (plan, mut rng) = (plan.unwrap(), ChaCha12Rng::seed_from_u64(seed));
+            let mut backend = PlaintextBackend::new(&plan).with_staleness(seed as usize);
+            let (initial_rows, mut reversal_count) = (backend.get_latest_rows().to_vec(), 0);
+            for round in 0..12 {
+                match round % 6 {
+                    2 => backend.add_unchecked_upload(vec![(rng.random_range(0..ROW_COUNT), [1 << 20; _])]),
+                    5 => backend.restore_rows(initial_rows.clone()),
+                    _ => {}
+                }
+                reversal_count += backend.run_rounds(round..round + 1).len();
+                let expected = backend.sum_gram(&backend.versions[0], &Vec::from_iter(0..ROW_COUNT));
+                assert_eq!(backend.gram_sums, Some(expected), "seed={seed} round={round}");
+            }
+            assert!(reversal_count > 0, "seed={seed}");
+        }
     }
 }
