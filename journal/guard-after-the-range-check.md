@@ -51,6 +51,26 @@ an epoch. Below that a frequent row could not reach 13 reliably, so the limit st
 
 The worst one lowers the count, which is the divisor. The check tests that lane with random signs, so it admits -4 as readily as 4. Summing it without signs, as for the activity lane, would reject that upload and leave 0.99% and 1.47%. That is not built.
 
+## Why the target stays missed
+
+A second measurement reproduced those figures, and added the ranking rule on MovieLens 100K: 7.9% for the tuned forgery, and 2.2% for values at the limits, which any listener can send. Eight uploads of 300 rows are simply much beside 943 phones.
+The damage there is to popular rows, because that rule never sends a row again. One tuned upload in the sixth round before the end of `duet train --plaintext --inject-update` gave this excess of RMSE, and garbage was rejected in all four runs:
+
+| | Rating | Ranking |
+|---|---|---|
+| goodbooks-10k, 2 epochs | 0.10% | 0.01% |
+| MovieLens 100K | 1.48% | 0.39%; two of three targets were rejected |
+
+| Option | Why it is not built |
+|---|---|
+| Sum the count lane without signs | It leaves 0.99%, 1.47% and 7.45%, and changes the kernel and the vectors. |
+| Narrow the intervals by the [slack of their derivation](failure-bounds.md#an-honest-upload-is-rejected) | That is about 4%. An honest upload must pass 9 deviations from its mean, so one with 4 times its values usually passes too, for any number of buckets. |
+| Let phones clip a row's bias to what its count allows | The forgery with counts of 4 is consistent, and still costs 1.47% and 6.76%. |
+| A default `max_device_listings` of 2 | With 4 uploads goodbooks-10k loses 0.86% in place of 1.11%. It changes nothing at one round an epoch, and defers more honest phones. |
+
+Checking every row was measured again at the default's limit, as 32,768 against 32,769 rows, on 4 hyperthreads of a busy Zen 5. The servers took 17%, 37% and 20% more CPU time in three alternating runs of 7,500 uploads under the ranking rule.
+The cost grows with the catalog, so the default already covers every size at which it is under 10%.
+
 ## The simulator
 
 Simulated phones had a retry timeout of 30 days, so the SDK waited out the device limit instead of returning. Sixteen such phones held every slot of `operator-updates.toml`, and the run stalled. The timeout is now at most the limit's delay.

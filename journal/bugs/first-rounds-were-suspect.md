@@ -14,6 +14,8 @@ These are the expected reports for Poisson counts, computed for 2,000,000 rows, 
 
 **Fix.** That margin applies in the first three rounds, and again after the round size has more than doubled. The marks that protect the phones' noise are unchanged.
 
+Real runs reported fewer, probably because simulated phones return with the same rows. A local cluster with 40,000 equally popular rows of 12 contributions a round reported 4 rows before the fix, and none after it.
+
 **What failed.** The first fix also required every later surge to exceed the next round by the usual margin. `a_hit_of_one_round_is_reported_with_the_version_before_it` then missed one of its forged rows.
 
 **Tests.** `steady_traffic_is_not_reported_in_the_first_large_round`, `a_surge_is_reported_from_17_contributions_and_in_the_first_three_rounds_from_31` and `no_sum_of_rows_within_the_limits_is_reversed`.

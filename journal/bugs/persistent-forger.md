@@ -6,6 +6,6 @@
 
 **Cause.** Each forged sum is one that honest phones could produce, so the guard must not reverse it, and no operator can tell which upload holds it.
 
-**Not fixed.** No fix has been tried. It needs a proof that each upload's values are bounded, or a limit on how often a device is listed.
+**Fix.** The range check rejects those values, and the device limit bounds the listings. [Values that pass](../guard-after-the-range-check.md#why-the-target-stays-missed) still damage a small deployment.
 
-**Test.** `a_device_that_forges_in_every_round_does_not_raise_rmse` is expected to fail.
+**Test.** `a_device_that_forges_in_every_round_does_not_raise_rmse`.
