@@ -48,6 +48,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What the workers of a saturated fleet wait for](idle-cores.md)
 - [The coordinators' throughput](coordinator-throughput.md)
 - [The release profile](release-profile.md)
+- [Profiles of the slow modes and of the commands](profiles-of-modes-and-commands.md)
 
 ## Overload and partial faults
 

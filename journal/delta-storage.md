@@ -50,7 +50,7 @@ Cells are the median and the range, over three steady rounds. Few rows change in
 | Updates a CPU-second | 9.1 (8.4 to 9.5) | **8.1** (8.0 to 8.1) | 49.1 (47.0 to 58.4) | 49.1 (49.1 to 50.0) |
 | Seal to publication, median, s | 7.6 (6.5 to 8.8) | 8.1 (7.3 to 8.8) | 2.3 (2.3 to 2.3) | 2.4 (2.0 to 2.5) |
 
-So small rounds are 13% faster, and take 12% more CPU time, about 20 s a round. That was not profiled. Each copy decodes its chain to verify a delta, and so does every other read of the shard.
+So small rounds are 13% faster, and take 12% more CPU time, about 20 s a round. [A profile](profiles-of-modes-and-commands.md#the-servers) shows mostly reads. Each copy decodes its chain to verify a delta, and so does every other read of the shard.
 
 A run with 1,000,000 rows and two ranges also passed, while one worker's files were all corrupted, one lost power and one was wiped.
 

@@ -42,10 +42,19 @@ and finds a planted one.
 
 ## Staying under 50 MB
 
-Ranges, deltas, the changing catalog and Parquet brought the program to 51.5 MB. Each option was built once, on 32 busy Zen 5 hyperthreads. Their effect on the servers' speed was not measured.
+Ranges, deltas, the changing catalog and Parquet brought the program to 51.5 MB. Each option was built once, on 32 busy Zen 5 hyperthreads.
 
 | Option | Program | Build |
 |---|---|---|
 | 2 codegen units everywhere | 48.3 MB | 364 s |
 | 1 unit for the dependencies and three small crates, two of those optimized for size, and 2 units for `duet-sim` | 49.8 MB | 223 s, at the same time |
 | **Chosen:** also 1 unit for `duet-sim`, and the parsers of arguments, Parquet and regular expressions optimized for size | 49.0 MB | |
+
+The choice costs the servers nothing that three alternating runs on an idle Zen 3 can show. Every check passed.
+
+| At 200,000 rows | Before (`db2dcf1a`) | After |
+|---|---|---|
+| Updates a CPU-second, in 4 rounds of 5,000 phones with Gaussian values | 59.5, 71.4, 65.2 | 64.2, 68.5, 64.2 |
+| `update_ns_per_row` | 11.8, 11.4, 11.3 | 11.4, 11.5, 11.4 |
+| `update_all_checked_ns_per_row` | 41.3, 38.8, 42.8 | 40.1, 39.8, 39.9 |
+| `fetch_ns_per_row` | 2.79, 2.71, 2.77 | 2.80, 2.80, 2.84 |
