@@ -34,7 +34,8 @@ impl Load {
         mut rng: ChaCha12Rng,
     ) -> Result<(UploadId, Vec<(u32, Row)>)> {
         let (version, updates) = (input.version, &self.scenario.updates);
-        let geometry = self.target.deployment.get_parameters().apply_changes(input.changed_parameters).get_geometry();
+        let parameters = self.target.deployment.get_parameters().apply_changes(input.changed_parameters);
+        let geometry = parameters.get_geometry();
         let create_catalog = || self.target.deployment.with_geometry(geometry).map(|grown| grown.get_catalog().clone());
         let rated_rows: Vec<u32> = input.ratings.iter().map(|rating| rating.row).collect();
         if plan.upload == Some(UploadKind::Malformed) {
@@ -50,8 +51,10 @@ impl Load {
             return get_complete_rows(phone.prepare_rows(version, rows).await?);
         }
         if updates.source == UpdateSource::Rule && !plan.has_hostile_values {
-            // A record holds only the rated rows of each fetch and update. Cover rows change no size and no server work.
-            input.cover_rows.clear();
+            // A record holds only the rated rows of a fetch. Cover changes no size and no server work, but a quality report needs it.
+            if parameters.options.quality_row.is_none() {
+                input.cover_rows.clear();
+            }
             // The training rule withholds some rated rows, and the upload adds zero to those.
             let mut rows: BTreeMap<u32, Row> = rated_rows.into_iter().map(|row| (row, [0; LANE_COUNT])).collect();
             let (upload_id, trained_rows) = get_complete_rows(phone.prepare_upload(input, rng).await?)?;
