@@ -14,6 +14,8 @@ const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 const PARQUET_SIGNATURE: &[u8] = b"PAR1\x15";
 /// Starts the name of the column in which pandas stores an unnamed index.
 const PANDAS_INDEX_PREFIX: &str = "__index_level_";
+/// From this magnitude on, several integers convert to one float64, as pandas does to a column with a missing value.
+const MIN_INEXACT_FLOAT64: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Returns the table in `bytes`, and `options` with what the file's format settles.
 pub(super) fn unpack_table(mut bytes: Vec<u8>, options: ReadOptions) -> Result<(Vec<u8>, ReadOptions), ParseError> {
@@ -51,6 +53,8 @@ fn format_field(field: Field) -> String {
     match field {
         Field::Null => String::new(),
         Field::Str(text) => text,
+        // In a spreadsheet's notation, so that it is refused as a rounded ID.
+        Field::Double(value) if value.abs() >= MIN_INEXACT_FLOAT64 => format!("{value:E}").replace('E', "E+"),
         // Unlike the library's format, these have no exponent, and print a whole number like an integer.
         Field::Float(value) => value.to_string(),
         Field::Double(value) => value.to_string(),

@@ -342,3 +342,20 @@ fn a_null_in_a_parquet_file_is_refused_with_its_line() {
     let error = read_dataset(include_bytes!("../data/null.parquet"), None, ReadOptions::default()).err().unwrap();
     assert!(error.to_string().contains("line 3"), "{error}");
 }
+
+#[test]
+fn a_parquet_page_that_fails_its_checksum_is_refused() {
+    let mut bytes = include_bytes!("../data/checksums.parquet").to_vec();
+    assert_eq!(describe_ratings(&bytes, ReadOptions::default()), "a/x=4.5 b/y=2");
+    let offset = bytes.windows(8).position(|window| window == 4.5f64.to_le_bytes()).unwrap();
+    bytes[offset..offset + 8].copy_from_slice(&3.5f64.to_le_bytes());
+    let error = read_dataset(&bytes, None, ReadOptions::default()).err().unwrap();
+    assert!(error.to_string().contains("checksum"), "{error}");
+}
+
+/// The file's tracks are the float64 values 2^53 - 1 and 2^53. The integer 2^53 + 1 also converts to the latter.
+#[test]
+fn a_parquet_id_that_float64_may_have_rounded_is_refused() {
+    let error = read_dataset(include_bytes!("../data/float-ids.parquet"), None, ReadOptions::default()).err().unwrap();
+    assert!(error.to_string().contains("line 3") && error.to_string().contains("was rounded"), "{error}");
+}
