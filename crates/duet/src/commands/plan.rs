@@ -72,6 +72,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     parameters.learning.rule = arguments.rule;
     parameters.set_default_sections();
     parameters.validate()?;
+    ensure!(
+        u64::from(arguments.round_size) <= arguments.listeners,
+        "--round-size {} exceeds --listeners {}, but a round has at most one upload of each listener",
+        arguments.round_size,
+        arguments.listeners
+    );
     let inputs = Inputs {
         parameters,
         sessions_per_day: arguments.listeners as f64,

@@ -54,4 +54,5 @@ async fn an_impossible_plan_is_refused_with_its_cause() {
     ] {
         assert_failure(Path::new("."), &format!("plan --listeners 1000000 {arguments}"), expected).await;
     }
+    assert_failure(Path::new("."), "plan --listeners 4999 --rows 1000 --round-size 5000", "exceeds --listeners").await;
 }
