@@ -145,9 +145,12 @@ async fn a_deployment_switches_from_the_rating_rule_and_keeps_its_directions_and
     .await;
     let (path, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
     let run_at_both = async |arguments: &str| {
+        let mut output = String::new();
         for party in PARTIES {
-            run_duet(path, &format!("{arguments} --config {}", cluster.get_config_path(party).display())).await;
+            output =
+                run_duet(path, &format!("{arguments} --config {}", cluster.get_config_path(party).display())).await;
         }
+        output
     };
     let download_rows = async |version| {
         let is_published = async || admin.get_head().await.is_ok_and(|head| head.unwrap().record.version.0 >= version);
@@ -163,7 +166,8 @@ async fn a_deployment_switches_from_the_rating_rule_and_keeps_its_directions_and
 
     // The export is decoded by its own version's rule, so the restore rescales the sums.
     run_at_both("model export old.safetensors --model-version 1").await;
-    run_at_both("model restore old.safetensors").await;
+    let output = run_at_both("model restore old.safetensors").await;
+    assert!(output.starts_with("The restore discards 0 contributions"), "{output}");
     let rows = download_rows(3).await;
     let dot = |left: &Row, right: &Row| (0..DIMENSION).map(|lane| f64::from(left[lane] * right[lane])).sum::<f64>();
     for (old, new) in old_rows.iter().zip(&rows) {

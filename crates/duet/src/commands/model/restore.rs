@@ -9,7 +9,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, bail, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
-use duet_model::{ACTIVITY_LANE, LANE_COUNT, Rescaling, Row, Rule, Settings};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, LANE_COUNT, Rescaling, Row, Rule, Settings};
 use duet_protocol::{Deployment, Parameters};
 use duet_server::{Admin, ModelReader, RestoreEncoder};
 use duet_training::model_file::EmbeddingFile;
@@ -231,8 +231,10 @@ async fn count_discarded_contributions(
         // Under load the retention of that version can end before the last shard.
         Err(_) => open_latest_model(admin).await?.read_rows(first..last + 1).await?,
     };
+    // A contribution raises both lanes. A file from the rating rule keeps its raters, but has no activity.
     let count_in_row = |(index, row): &(u32, Row)| {
-        u64::try_from(current_rows[(index - first) as usize][ACTIVITY_LANE].wrapping_sub(row[ACTIVITY_LANE])).ok()
+        let get_decrease = |lane: usize| current_rows[(index - first) as usize][lane].wrapping_sub(row[lane]);
+        u64::try_from(get_decrease(ACTIVITY_LANE).min(get_decrease(COUNT_LANE))).ok()
     };
     Ok(restored_rows.iter().filter_map(count_in_row).sum())
 }
