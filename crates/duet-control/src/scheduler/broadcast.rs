@@ -42,6 +42,10 @@ impl Scheduler {
             None if chain.get_remaining_capacity(self.policy.round_size) == 0 => {
                 Some((ErrorCode::Overloaded, "two sealed rounds await publication"))
             }
+            // A session that started now would expire, and its phone would start the next while the shards are built.
+            None if chain.get_next_geometry() != chain.get_geometry() => {
+                Some((ErrorCode::Overloaded, "the growth of the catalog awaits publication"))
+            }
             None => None,
         };
         let storing_count =

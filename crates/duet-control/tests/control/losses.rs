@@ -30,8 +30,9 @@ fn is_lost(harness: &Harness, blob: BlobId, abandonment: &Abandonment) -> bool {
     is_lost
 }
 
-fn commit_abandonment(pair: &mut LedgerPair, abandonment: Abandonment) {
-    let approval = Approval { sequence_number: 0, change: CosignedChange::Abandon(abandonment.into()) };
+/// Commits the agreement on the first co-signed change of `pair`.
+pub fn commit_change(pair: &mut LedgerPair, change: CosignedChange) {
+    let approval = Approval { sequence_number: 0, change };
     let endorsement = Endorsement { approval_hash: approval.compute_hash(), epoch: 0 };
     let endorsement =
         Signed::new(pair.keys.get_identity_key(Party::Helper), pair.keys.deployment.get_id(), endorsement);
@@ -72,7 +73,7 @@ fn a_release_of_a_void_round_is_in_the_chain_and_a_later_one_stops_it() {
     let (mut harness, _, abandonment) = lose_segment();
     let mut old_pair = harness.pair.clone();
     assert!(!create_release(0).is_in_chain(harness.pair.get_chain()));
-    commit_abandonment(&mut harness.pair, abandonment);
+    commit_change(&mut harness.pair, CosignedChange::Abandon(abandonment.into()));
     for _ in 0..2 {
         assert_eq!([0, 1].map(|round| create_release(round).is_in_chain(harness.pair.get_chain())), [true, false]);
         harness
@@ -90,7 +91,7 @@ fn a_release_of_a_void_round_is_in_the_chain_and_a_later_one_stops_it() {
         harness.report_events(0, vec![Event::Released(create_release(round))]);
         assert_eq!(harness.scheduler.find_contradiction(chain, &abandonment).is_none(), is_covered);
     }
-    commit_abandonment(&mut old_pair, abandonment);
+    commit_change(&mut old_pair, CosignedChange::Abandon(abandonment.into()));
     assert_eq!([2, 3].map(|round| create_release(round).is_in_chain(old_pair.get_chain())), [true, false]);
 }
 

@@ -11,6 +11,7 @@ mod device_limit;
 mod fixture;
 #[path = "../../../duet-ledger/tests/ledger/fuzzer.rs"]
 mod fuzzer;
+mod growth;
 mod health;
 mod key_schedule;
 mod late_workers;
