@@ -16,7 +16,7 @@ import yaml
 from playwright.sync_api import expect, sync_playwright
 
 ROOT = Path(__file__).parent.parent
-UPLOAD_COUNT = 250
+UPLOAD_COUNT = 1050
 SCENARIO = f"""
 name = "monitoring"
 seed = 1
@@ -25,6 +25,8 @@ phones_per_round = {UPLOAD_COUNT}
 rounds = 1
 [arrival]
 concurrency = 16
+[ratings]
+layout = "clustered"
 """
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -59,9 +61,9 @@ def run_duet(directory, arguments):
 
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
-    """The directory of a running cluster that has published 2 rounds of 100 uploads and holds 50 more."""
+    """The directory of a running cluster that has published 2 rounds of 500 uploads and holds 50 more."""
     path = tmp_path_factory.mktemp("cluster")
-    arguments = ["--data-dir=.", "--round-size=100", "--min-round-size=100"]
+    arguments = ["--data-dir=.", "--round-size=500", "--min-round-size=500", "--quality-row=9999"]
     with run_in_background("duet", "local", *arguments, cwd=path, stdout=subprocess.PIPE) as launcher:
         assert any(line.startswith("Ready") for line in launcher.stdout)
         (path / "scenario.toml").write_text(SCENARIO)
@@ -79,11 +81,13 @@ def test_the_status_page_follows_the_cluster(directory):
         page.on("console", lambda message: errors.append(message.text))
         page.goto(f"http://{list_targets(directory)[0]}/")
         expect(page.get_by_role("status")).to_have_text("Accepting uploads")
-        for text in ["2, with 100 uploads", "2, with 50 of 100 uploads", "reachable, 3 workers, version 2"]:
+        for text in ["2, with 500 uploads", "2, with 50 of 500 uploads", "reachable, 3 workers, version 2"]:
             expect(page.get_by_text(text, exact=True)).to_be_visible()
         expect(page.get_by_role("progressbar")).to_have_attribute("value", "50")
         expect(page.get_by_role("cell", name="primary")).to_have_count(1)
         expect(page.get_by_role("cell", name="active")).to_have_count(3)
+        expect(page.get_by_text("% at version 2 (±4.5)")).to_be_visible()
+        expect(page.get_by_role("img", name="The hit rate by version")).to_be_visible()
         if path := os.environ.get("SCREENSHOT"):
             page.screenshot(path=path, full_page=True)
 

@@ -38,3 +38,18 @@ That delays the first figure of a large catalog, and makes the bound uncondition
 
 The first version compared single windows. With 100 windows of about 540 reports, a fall from 75% to 58% on goodbooks-10k showed no drop after a tenth of an epoch, and neither did one from 52% to 41% on the Million Song Dataset. Groups of 4 and 16 windows were added.
 In 20,000 simulated trends with a steady rate and windows of 500 reports, a margin of 2.5 standard errors then gave a false alert in 1.2%, and one of 3 in 0.1%. With windows of 2,000 the latter gave none.
+
+## On a cluster
+
+`duet local` with 2,001 rows ran 24 rounds of 500 simulated phones with clustered ratings, and `duet check` passed. The rate rose from 11% to 84%. Both operators then restored version 0. The rate fell to chance in the next round,
+and both showed the same drop. The first attempt had only 98 reports in 12,000 uploads, because `duet load` discarded its phones' cover candidates, and with them the quality row. It now keeps them if there is such a row.
+
+The cost was measured on 4 Zen 5 threads of an overloaded machine, in 4 rounds of 400 over 70,000 rows, with three alternating runs each. No run had a further pass, nor did three pairs of 19 rounds over 200,000 rows.
+
+| User CPU seconds | Without | With |
+|---|---|---|
+| The servers under `duet load`, which draws cover only with the signal | 25.1, 25.6, 26.0 | 27.3, 28.1, 28.6 |
+| Servers and phones under `duet train`, with cover in both | 42.8, 43.6, 44.1 | 43.1, 45.0, 48.2 |
+
+At 200,000 rows the servers' whole CPU time under `duet load` was 7%, 11% and 48% higher with the signal, which always ran second. A profile at 70,000 rows showed no new function: the difference was spread over the kernels, which had
+smaller batches, and the index. A server cannot tell a report from any other row before the sum, so cover and noise are the likely causes. The second line's ranges overlap, but these runs cannot exclude a cost of a few percent.
