@@ -37,6 +37,7 @@ That delays the first figure of a large catalog, and makes the bound uncondition
 ## The drop
 
 The first version compared single windows. With 100 windows of about 540 reports, a fall from 75% to 58% on goodbooks-10k showed no drop after a tenth of an epoch, and neither did one from 52% to 41% on the Million Song Dataset. Groups of 4 and 16 windows were added.
+The latter fall is now a drop of 2.4 points after that time, just below the alert, and the same damage in the second epoch one of 9.6. Damage to 10% of the rows still shows none in so few reports.
 In 20,000 simulated trends with a steady rate and windows of 500 reports, a margin of 2.5 standard errors then gave a false alert in 1.2%, and one of 3 in 0.1%. With windows of 2,000 the latter gave none.
 
 ## On a cluster
