@@ -46,8 +46,27 @@ It was a release build without link-time optimization, from before shards were s
 | On to 2,500,000 rows, with new bounds | 15.9, 17.6 and 19.3 s | 16.2, 18.5 and 19.5 s |
 
 The pause has three parts: the publication of the preceding round (3 to 11 s), that of the growth (3 to 9 s), and about 2 to 3 s until a new session is acked.
-Two remedies are untried. Phones go on fetching during the pause, and 1,500 to 3,000 uploads of a run expired, which competes with the builds. And the growth could be part of the preceding round's version,
-which saves one publication.
+In those runs 1,500 to 3,000 uploads expired.
+
+### Where it goes
+
+The same scenario ran at a quarter of the size: 500,000 rows that grow to 515,000 and 625,000, 5 rounds of 600 phones, 128 sessions and 2 workers an operator, all on 4 hyperthreads of a busy Zen 5.
+The logs show up to three publications in a pause, because an earlier sealed round can still wait. Replacing the components and loading the grown table took only 0.5 to 0.7 s.
+
+The growth's own version changes no row, but took as long as a round with uploads or longer. In a profile of two of them, the threads that build shards had 2.4 of 33 and 2.1 of 17 CPU seconds, and the phones and fetches 12.7 and 4.8.
+While two sealed rounds wait, sessions are refused at their start. With only the growth left they were admitted again, each expired, and its phone began the next. They are now refused until the growth is published.
+
+| Three runs each, alternating, on tmpfs | Before | After |
+|---|---|---|
+| The growth's own version | 3.0 to 4.3 s | 1.7 to 2.9 s |
+| Expired uploads in a run | 802, 1,075 and 1,162 | 208, 223 and 242 |
+| The pause, with the same bounds | 6.5, 9.0 and 9.9 s | 7.1, 7.9 and 8.8 s |
+| The pause, with new bounds | 8.5, 8.5 and 11.1 s | 7.4, 7.1 and 7.8 s |
+
+The pause's own gain is within the noise with the same bounds, because the preceding rounds take most of it. Part of the gain is the phones' CPU time, which a real cluster does not pay. The cost is that a recommendation's fetch now waits during that version too.
+The run at 2,000,000 rows was not repeated. On a disk that other jobs kept busy, three runs before the change had pauses of 10 to 58 s, nearly all of it while the copies were stored.
+
+Two remedies are untried, and neither is local. The growth could be part of the preceding round's version, which saves one publication. Or the new geometry could accept the keys of the old one for `max_staleness` rounds, which ends the pause.
 
 ## Wrong guesses
 

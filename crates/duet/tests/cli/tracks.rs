@@ -7,7 +7,7 @@ use duet_client::{MemoryStorage, Rating};
 use duet_local::{LocalCluster, NodeRole};
 use duet_model::TrackStatus::{Active, Removed, Seeded, SeededAndRemoved, Unassigned};
 use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Row, Rule, Settings, TrackStatus};
-use duet_protocol::{Party, Version};
+use duet_protocol::{OperatorUpdate, Party, SignedRemoval, UpdatePart, Version, hash_bytes};
 use duet_training::model_file::export_embeddings;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -117,6 +117,23 @@ async fn an_index_from_before_catalog_updates_serves_refreshes_without_the_remov
     let (connection, worker) = (&phones.connection, phones.connection.choose_worker(None).await.unwrap());
     for (index_version, expected) in [(0, &[997, 998, 999, 1199][..]), (1, &[997, 1199]), (2, &[997, 1199]), (3, &[])] {
         assert_eq!(connection.get_removed_rows(&worker, Version(index_version)).await.unwrap().rows, expected);
+    }
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let (update, parts) = admin.download_operator_updates(Version(1)).await.unwrap().remove(0);
+    let other_part = UpdatePart { removed_rows: vec![7], ..UpdatePart::default() };
+    let other_update = OperatorUpdate { parts: [(0, hash_bytes(&other_part.encode()))].into(), ..update.clone() };
+    for (version, update, part, is_valid) in [
+        (1, &update, &parts[0], true),
+        (1, &update, &other_part, false),
+        (1, &other_update, &other_part, false),
+        (3, &update, &parts[0], false),
+    ] {
+        let version = admin.get_version(Version(version)).await.unwrap();
+        let removal = SignedRemoval { version, update: update.clone(), parts: vec![part.encode().into()] };
+        assert_eq!(
+            SignedRemoval::open_all(cluster.get_deployment(), &borsh::to_vec(&removal).unwrap()).is_ok(),
+            is_valid
+        );
     }
     let has_seeds = async || phone.refresh_cache(&[], None).await.unwrap().index_version >= Version(2);
     wait_until("the index has the added tracks", has_seeds).await;

@@ -45,37 +45,51 @@ mod tests {
 
     use super::*;
 
+    fn classify_version(parameters: &Parameters, index_version: u64, version: u64, change_count: u64) -> IndexState {
+        let hash = Digest::default();
+        let mut latest = VersionRecord {
+            version: Version(version),
+            previous_hash: hash,
+            list: Default::default(),
+            noise_contributions: None,
+            model_hash: hash,
+            serving_hash: None,
+            changes: Default::default(),
+            gram_hash: None,
+            losses: Default::default(),
+            catalog: None,
+            quality: None,
+        };
+        latest.changes.change_count = change_count;
+        let version = Version(index_version);
+        let index = IndexRecord { version, record_hash: hash, change_count: 0, public_hash: hash, pages_hash: hash };
+        classify_index(parameters, &latest, Some(&index))
+    }
+
     #[test]
     fn an_index_lasts_a_quarter_of_the_models_age_up_to_an_epoch_and_not_past_a_change() {
         let mut parameters = Parameters::new(1000, 1, 1);
         (parameters.learning.rule, parameters.learning.rounds_per_epoch) = (Rule::Ranking, 200);
-        let hash = Digest::default();
-        let classify = |parameters: &Parameters, index_version: u64, version: u64, change_count: u64| {
-            let mut latest = VersionRecord {
-                version: Version(version),
-                previous_hash: hash,
-                list: Default::default(),
-                noise_contributions: None,
-                model_hash: hash,
-                serving_hash: None,
-                changes: Default::default(),
-                gram_hash: None,
-                losses: Default::default(),
-                catalog: None,
-                quality: None,
-            };
-            latest.changes.change_count = change_count;
-            let version = Version(index_version);
-            let index =
-                IndexRecord { version, record_hash: hash, change_count: 0, public_hash: hash, pages_hash: hash };
-            classify_index(parameters, &latest, Some(&index))
-        };
         for (index_version, due_version) in [(0, 1), (7, 8), (40, 50), (5000, 5200)] {
-            assert_eq!(classify(&parameters, index_version, due_version - 1, 0), IndexState::Current);
-            assert_eq!(classify(&parameters, index_version, due_version, 0), IndexState::Outdated);
+            assert_eq!(classify_version(&parameters, index_version, due_version - 1, 0), IndexState::Current);
+            assert_eq!(classify_version(&parameters, index_version, due_version, 0), IndexState::Outdated);
         }
-        assert_eq!(classify(&parameters, 5000, 5001, 1), IndexState::Missing);
+        assert_eq!(classify_version(&parameters, 5000, 5001, 1), IndexState::Missing);
         parameters.learning.rule = Rule::BuiltIn;
-        assert_eq!(classify(&parameters, 0, 1, 0), IndexState::Unused);
+        assert_eq!(classify_version(&parameters, 0, 1, 0), IndexState::Unused);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// A growth counts as a co-signed change, although it changes no row of the index.
+        #[test]
+        #[ignore = "known issue"]
+        #[should_panic(expected = "no index serves phones")]
+        fn an_index_serves_refreshes_after_a_growth() {
+            let mut parameters = Parameters::new(1000, 1, 1);
+            (parameters.learning.rule, parameters.options.grown_catalog_rows) = (Rule::Ranking, Some(1100));
+            assert_ne!(classify_version(&parameters, 7, 8, 1), IndexState::Missing, "no index serves phones");
+        }
     }
 }
