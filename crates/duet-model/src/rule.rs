@@ -89,7 +89,9 @@ fn compute_update(
     let (ratings, is_sampled) = (input.ratings, input.ratings.len() == MAX_RATING_COUNT);
     let prepare_row = |row| defer_removal(settings, input.version, replace_pending_lanes(row));
     let rated_rows = &Vec::from_iter(input.rated_rows.iter().map(prepare_row));
-    let cover_rows = &Vec::from_iter(input.cover_rows.iter().map(|(index, row)| (*index, replace_pending_lanes(row))));
+    // Every selection with a free slot has the quality row, so cover on it would show which libraries fill a selection.
+    let cover_rows = input.cover_rows.iter().filter(|(index, _)| Some(*index) != input.quality_row);
+    let cover_rows = &Vec::from_iter(cover_rows.map(|(index, row)| (*index, replace_pending_lanes(row))));
     let input = SessionInput { rated_rows, cover_rows, ..input };
     let (usable_ratings, usable_rows) = &select_usable_rows(ratings, rated_rows);
     let regression = Regression::solve(settings, usable_ratings, usable_rows);

@@ -370,3 +370,14 @@ fn a_quarter_of_the_reports_are_flipped() {
         assert!(expected.contains(&(0..1_000).filter(is_hit).count()));
     }
 }
+
+#[test]
+fn a_phone_of_the_rating_rule_sends_nothing_to_the_quality_row() {
+    let rows = create_rows(2_000);
+    for (seed, version) in (0..20).zip([0, LATE_VERSION].into_iter().cycle()) {
+        let settings = Settings { rule: Rule::BuiltIn, ..Settings::default() };
+        let mut phone = Phone { settings, quality_row: Some(QUALITY_ROW), ..Phone::new(seed, 20) };
+        let update = phone.run_session(version, &rows, None);
+        assert!(!update.is_empty() && update.iter().all(|(index, _)| *index != QUALITY_ROW), "seed={seed}");
+    }
+}
