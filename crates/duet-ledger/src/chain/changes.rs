@@ -206,6 +206,7 @@ impl Chain {
         self.is_next_approval(approval)
             && (rules < Rules::V3 || self.check_max_round_size(&approval.change).is_ok())
             && self.check_geometry(&approval.change).is_ok()
+            && self.check_quality_row(&approval.change).is_ok()
             && (self.get_retention_policy().is_some() || approval.change.find_retention_options().is_none())
             && self.is_endorsed(endorsement, approval.compute_hash())
             && is_in_turn()
@@ -227,7 +228,6 @@ impl Chain {
         }
         if let CosignedChange::SetParameters(parameters) = approval.change {
             self.deployment.get_parameters().validate_changes(parameters)?;
-            self.check_quality_row(parameters)?;
         }
         self.check_change(&approval.change)
     }
@@ -236,7 +236,10 @@ impl Chain {
     pub fn check_change(&self, change: &CosignedChange) -> Result<(), LedgerError> {
         match change {
             CosignedChange::Abandon(abandonment) => self.check_abandonment(abandonment),
-            _ => self.check_geometry(change).and_then(|()| self.check_max_round_size(change)),
+            _ => {
+                self.check_quality_row(change)?;
+                self.check_geometry(change).and_then(|()| self.check_max_round_size(change))
+            }
         }
     }
 

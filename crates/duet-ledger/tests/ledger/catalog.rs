@@ -140,3 +140,32 @@ fn an_update_and_a_cosigned_change_never_share_a_round() {
     assert!(first.find_catalog_update().is_some() && first.changes.restore.is_none());
     assert!(second.find_catalog_update().is_none() && second.changes.restore.is_some());
 }
+
+#[test]
+fn an_addition_between_the_approvals_does_not_make_a_track_the_quality_row() {
+    let mut pair = create_pair();
+    let create_change = |pair: &LedgerPair, quality_row: u32| {
+        let mut parameters = MutableParameters::from(&pair.get_chain().get_parameters());
+        (parameters.options.quality_row, parameters.options.assigned_rows) = (Some(quality_row), Some(quality_row + 1));
+        CosignedChange::SetParameters(parameters)
+    };
+    let change = create_change(&pair, 1000);
+    pair.get_chain().check_change(&change).unwrap();
+    assert!(commit_update(&mut pair, ADDITION));
+    for is_published in [false, true] {
+        if is_published {
+            pair.publish_version();
+        }
+        assert!(!commit_change(&mut pair, change.clone()), "is_published={is_published}");
+        let error = pair.get_chain().check_change(&change).unwrap_err().to_string();
+        assert!(error.contains("quality_row=1000 must be at least 1600"), "{error}");
+    }
+
+    let change = create_change(&pair, 1600);
+    assert!(commit_change(&mut pair, change.clone()));
+    pair.publish_version();
+    // Later additions do not prevent a change that keeps the row.
+    assert!(commit_update(&mut pair, CatalogChange::Add { first_row: 1601, row_count: 5 }));
+    pair.publish_version();
+    assert!(commit_change(&mut pair, change));
+}
