@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Review of the range check and of the signed expiry](range-check-review.md)
 - [Review of coded keys, corrected rows, abandonments and the index](review-of-coded-keys-and-corrections.md)
 - [Review of the changing catalog, compact keys and ranges](review-of-the-changing-catalog.md)
+- [Review of the quality signal and of the last fixes of 0.5.0](review-of-the-quality-signal.md)
 - [The independent check under saturating load](independent-check.md)
 - [An independent test of the fixes of 0.5.0](independent-test-of-the-fixes.md)
 - [Independent test of the changing catalog, ranges and deltas](independent-test-of-catalog-and-ranges.md)
