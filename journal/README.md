@@ -147,4 +147,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [The independent check under saturating load](independent-check.md)
 - [An independent test of the fixes of 0.5.0](independent-test-of-the-fixes.md)
 - [Independent test of the changing catalog, ranges and deltas](independent-test-of-catalog-and-ranges.md)
+- [The check of release 0.5.0](check-of-release-0-5-0.md)
 - [Independent test of the upgrade from 0.4.0 and of the new features](independent-test-of-the-upgrade.md)
