@@ -64,6 +64,11 @@ async fn the_files_of_version_0_4_0_are_usable() {
 }
 
 #[tokio::test]
+async fn the_files_of_version_0_5_0_are_usable() {
+    continue_from_archive(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.5.0.tar.gz")).await;
+}
+
+#[tokio::test]
 async fn the_files_of_this_version_are_usable() {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz"));
     write_archive(&path).await;
