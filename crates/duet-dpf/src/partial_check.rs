@@ -70,6 +70,11 @@ impl KeyTerms {
         let key_id = derive_key_id(secrets.leaf_nonce, secrets.root);
         Self { challenge_id: point.derive_id(range), key_id, checksum: sum_serialized(&terms), terms }
     }
+
+    /// Returns the ID of the key, which each of its partial checks must have.
+    pub fn get_key_id(&self) -> [u8; 16] {
+        self.key_id
+    }
 }
 
 /// Identifies one party's key.
@@ -91,6 +96,11 @@ impl PartialCheck {
     /// Returns the rows of the range.
     pub fn rows(&self) -> Range<u32> {
         self.terms.rows.clone()
+    }
+
+    /// Returns the ID of the key that was evaluated.
+    pub fn get_key_id(&self) -> [u8; 16] {
+        self.terms.key_id
     }
 }
 

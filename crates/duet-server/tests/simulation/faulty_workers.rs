@@ -43,6 +43,19 @@ fn a_worker_of_each_operator_with_wrong_noise_is_cordoned() {
     });
 }
 
+/// A wrong root changes the key's ID, so no check of the upload starts. In the control the worker is the helper's.
+#[test]
+fn a_worker_that_decodes_wrong_key_roots_is_cordoned() {
+    assert_within_limit("seconds until the cordon", 10, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options { phone_count: 20, ..Options::default() });
+        scenario.run_for(10);
+        let worker = NodeId::new(if has_trigger { Party::Leader } else { Party::Helper }, Role::Worker, 1);
+        let fault = MemoryFault { region: MemoryRegion::KeyBeforeChecksum, bit_index: 3, is_persistent: true };
+        scenario.set_memory_fault(worker, Some(fault));
+        run_until_condition(&mut scenario, 30, |scenario| scenario.get_cordon(worker) == Some(Fault::WrongResult))
+    });
+}
+
 /// One worker of each operator runs for 1% of the time. In the control only the leader's does.
 #[test]
 fn a_worker_that_hardly_runs_is_cordoned_as_stalled() {

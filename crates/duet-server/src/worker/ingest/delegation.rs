@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use bytes::Bytes;
 use duet_control::{Member, RangeId, WorkerId, WorkerInfo, WorkerRole};
 use duet_dpf::{CheckState, KeyTerms, PartialCheck};
 use duet_ledger::BlobId;
@@ -54,10 +55,12 @@ impl Ingest {
     ) -> Result<Vec<StartedCheck>, Failure> {
         let (blob, replica) = (BlobId::Segment(segment.id), self.choose_replica());
         let get_share = |upload: OpenedUpload| Some((upload.request.get_header().version, upload.secret_share));
+        let encodings = uploads.iter().map(|upload| upload.request.as_bytes().clone()).collect();
         let has_replica = replica.is_some();
         let evaluate = async {
-            let started =
-                self.start_checks(segment, uploads.into_iter().map(get_share).collect(), round, replica).await?;
+            let started = self
+                .start_checks(segment, uploads.into_iter().map(get_share).collect(), encodings, round, replica)
+                .await?;
             started
                 .own_keys
                 .into_iter()
@@ -74,11 +77,12 @@ impl Ingest {
     }
 
     /// Starts the checks of the uploads of `segment` that have `shares`, while evaluating them into `round`. This worker takes
-    /// its own range, unless it only serves and has a `replica`.
+    /// its own range, unless it only serves and has a `replica`. `encodings` has each of those uploads as this operator received it.
     pub(super) async fn start_checks(
         self: &Arc<Self>,
         segment: &Segment,
         shares: Shares,
+        encodings: Vec<Bytes>,
         round: Option<Round>,
         replica: Option<Replica>,
     ) -> Result<StartedChecks, Failure> {
@@ -115,6 +119,13 @@ impl Ingest {
         for (range, worker, parts, keys) in evaluations {
             parts_by_upload.iter_mut().zip(parts).for_each(|(all_parts, part)| all_parts.push((range, worker, part)));
             own_keys = keys.map(|keys| (range, keys)).or(own_keys);
+        }
+        let mismatch = key_terms.iter().zip(&parts_by_upload).zip(encodings).find_map(|((terms, parts), upload)| {
+            let part = parts.iter().find(|(_, _, part)| part.get_key_id() != terms.get_key_id())?;
+            Some((upload, terms.get_key_id(), part))
+        });
+        if let Some((upload, own_key_id, (range, checker, part))) = mismatch {
+            self.report_key_mismatch(upload, own_key_id, *range, (*checker, part.get_key_id())).await;
         }
         let checks = key_terms.iter().zip(parts_by_upload).map(|(terms, parts)| StartedCheck::combine(terms, parts));
         let checks = checks.collect::<Result<_, _>>();

@@ -33,6 +33,7 @@ use crate::worker::aggregation::{Aggregator, FirstPass, WidthLoader};
 use crate::worker::batching::{Batches, Queue, create_queue};
 use crate::worker::compute::Compute;
 use crate::worker::evaluators::Evaluators;
+use crate::worker::events::EventQueue;
 use crate::worker::keyring::Keyring;
 use crate::worker::ledger_record::LedgerRecorder;
 use crate::worker::memory_faults::MemoryFaults;
@@ -60,6 +61,7 @@ pub(crate) struct Ingest {
     first_pass: Arc<FirstPass>,
     widths: Arc<WidthLoader>,
     metrics: Arc<WorkerMetrics>,
+    events: Arc<EventQueue>,
     voting: Voting,
     pending_relays: PendingRelays,
     challenges: ChallengeCaches,
@@ -88,6 +90,7 @@ impl Ingest {
             first_pass: aggregator.first_pass.clone(),
             widths: aggregator.widths.clone(),
             metrics: shared.metrics.clone(),
+            events: shared.events.clone(),
             voting: Voting::new(shared),
             pending_relays: PendingRelays::default(),
             challenges: ChallengeCaches::default(),

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use duet_control::{CheckOutcome, Event, RangeId, WorkerId, WorkerInfo};
 use duet_dpf::{PartialCheck, UpdateKey};
 use duet_protocol::http::{ErrorCode, Outcome};
 use duet_protocol::{Digest, Party, Payload, Request, RequestKind, Version, encode, hash_bytes};
 use duet_transport::Side;
 use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
 use super::Ingest;
 use super::delegation::StartedCheck;
@@ -151,6 +153,38 @@ impl Ingest {
         Ok(self.compute.run(Priority::Check, check).await?.remove(0))
     }
 
+    /// Returns the workers to ask in turn in a vote that starts from the result of `first_voter`.
+    fn list_voters(&self, first_voter: WorkerId) -> Vec<WorkerId> {
+        let neighbors = self.network.list_neighbors(Side::Own, |member| member.id != first_voter);
+        let mut voters: Vec<_> =
+            neighbors.iter().map(WorkerInfo::get_id).take(3).chain([self.identity.id, first_voter]).collect();
+        voters.dedup();
+        voters
+    }
+
+    /// Reports the worker that is wrong, given that `checker` has evaluated `range` of `upload` with a key whose ID is not
+    /// `own_key_id`. Either worker may have erred, so a vote decides.
+    pub(super) async fn report_key_mismatch(
+        &self,
+        upload: Bytes,
+        own_key_id: [u8; 16],
+        range: RangeId,
+        (checker, checker_key_id): (WorkerId, [u8; 16]),
+    ) {
+        let compute_key_id = async |worker: WorkerId| {
+            let call = RepeatRangeCheck { upload: Payload(upload.clone()), range };
+            Ok(self.network.call_worker(Side::Own, worker, call, CALL_TIMEOUT).await??.get_key_id())
+        };
+        let (known, voters) = (Some((checker, checker_key_id)), self.list_voters(checker));
+        let vote = self.voting.decide_result(known, &voters, compute_key_id, |voter, _, _| Event::WrongCheck(voter));
+        // The refusal of the segment waits for the vote.
+        match timeout(CALL_TIMEOUT, vote).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(key_id) if key_id != own_key_id => self.events.push(Event::WrongCheck(self.identity.id), false),
+            Ok(_) => {}
+            Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot find the worker with a wrong key ID"),
+        }
+    }
+
     /// Returns a refusal unless workers other than the `checkers` of each range also compute `result` for `request`.
     async fn confirm_result(
         &self,
@@ -161,10 +195,7 @@ impl Ingest {
     ) -> Result<(), Failure> {
         let own_id = self.identity.id;
         let first_voter = checkers.first().map_or(own_id, |(_, checker)| *checker);
-        let neighbors = self.network.list_neighbors(Side::Own, |member| member.id != first_voter);
-        let mut candidates: Vec<_> =
-            neighbors.iter().map(WorkerInfo::get_id).take(3).chain([own_id, first_voter]).collect();
-        candidates.dedup();
+        let candidates = self.list_voters(first_voter);
         let repeat_check = async |worker: WorkerId| {
             let upload = Payload(request.as_bytes().clone());
             let call = RepeatCheck { upload, transcript: transcript.clone(), checkers: checkers.clone() };

@@ -70,7 +70,8 @@ impl Ingest {
                 Err(failure) => (Err(failure), None),
             };
             let (uploads, shares): (Vec<_>, _) = self.open_uploads(requests).await.into_iter().map(split).unzip();
-            Ok((uploads, self.start_checks(&segment, shares, round, None).await?))
+            let encodings = uploads.iter().flatten().map(|(request, _)| request.as_bytes().clone()).collect();
+            Ok((uploads, self.start_checks(&segment, shares, encodings, round, None).await?))
         };
         let store = self.storage.store_copies(BlobId::Segment(segment.id), segment.bytes.clone());
         Ok(tokio::try_join!(check, store).map(|((uploads, StartedChecks { checks, own_keys: keys }), ())| {
