@@ -67,7 +67,7 @@ median wait for a renewal, so an operator that is slow as a whole misses none. T
 | A part of a further pass | Uploads | It also starts on an idle worker. |
 | A build and its `copy_count` copies, while no pass runs | A shard | It also starts on an idle worker, which asks another worker of the other operator for its total. |
 | A copy that a round needs | Any repair, within 3.5 s | It also starts on as many idle workers as already run it. |
-| Transfers of accumulators and shards | Bytes, as timed by the callers | The worker is cordoned. If no other transfer of the last 4 s gives a rate, its accumulator moves first, which measures one. |
+| Transfers of accumulators and shards | Bytes, as timed by the callers | The worker is cordoned. If no other transfer of the last 4 s gives a rate, its accumulator moves first, which measures one, unless its range has no other worker and no other link is slow. |
 | The load of a version | The version | A worker that is cordoned for missed leases stays so. |
 
 Either end can make a transfer slow, so the lease is held by a worker with at least twice as many slow counterparts as most of those have (`scheduler/late_workers.rs`).

@@ -96,6 +96,9 @@ impl Scheduler {
             let read_duration = rate.map(|(rate, _)| Duration::from_millis(1000 * READ_BYTES / rate.max(1)));
             read_duration.max(wait).unwrap_or_default()
         });
+        let has_other_slow_link = |id: WorkerId| {
+            counterparts.iter().any(|(other, sources)| *other != id && sources.iter().any(|source| *source != id))
+        };
         for (id, expiry) in expired {
             let repetition_duration = self.aggregation.evaluation.estimate_repetition(id, &self.membership);
             if self.membership.leases.find_peer_rate(now, Work::Transfer, id).is_none_or(|(_, is_recent)| !is_recent) {
@@ -103,7 +106,14 @@ impl Scheduler {
                 let evaluation = &mut self.aggregation.evaluation;
                 let has_moved =
                     evaluation.move_accumulator(now, chain, (expiry, repetition_duration), &mut self.membership);
-                self.late_workers.moves.extend(has_moved.then_some((id, (now, Some(0)))));
+                // The only worker of a range gets its batches back, which measures no other link. Only a cordon replaces it.
+                let range = self.membership.workers.get(&id).map(|worker| worker.range);
+                let is_only_worker = range.is_some_and(|range| self.membership.list_range_ids(range) == [id]);
+                if has_moved && is_only_worker && !has_other_slow_link(id) {
+                    self.health.record_missed_lease(now, id);
+                } else if has_moved {
+                    self.late_workers.moves.insert(id, (now, Some(0)));
+                }
             } else if expiry.exceeds_limit(0, repetition_duration) {
                 self.membership.leases.record_miss(expiry);
                 self.health.record_missed_lease(now, id);
@@ -111,11 +121,7 @@ impl Scheduler {
         }
         // If the reads from the accumulator's next worker are not slow, the first worker was the cause.
         self.late_workers.moves.retain(|id, (time, byte_count)| {
-            let is_waiting =
-                |(other, sources): (&WorkerId, &BTreeSet<_>)| other != id && sources.iter().any(|source| source != id);
-            byte_count.take_if(|_| {
-                now >= *time + REPEATED_READ_TIME && (is_pass_running || counterparts.iter().any(is_waiting))
-            });
+            byte_count.take_if(|_| now >= *time + REPEATED_READ_TIME && (is_pass_running || has_other_slow_link(*id)));
             let (rate, is_recent) = self.membership.leases.find_peer_rate(now, Work::Transfer, *id).unwrap_or_default();
             let is_confirmed = is_recent
                 && rate as f64 * (TIMING.report_interval / 2).as_secs_f64() > READ_BYTES as f64

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use duet_control::aggregation::{
     AccumulatorReport, AggregationCommand, AggregationEvent, PassId, PassKind, RowWidths, TotalQuery,
 };
-use duet_control::{Fault, RangeId, Registration, Scheduler, WorkerCommand, WorkerState};
+use duet_control::{Event, Fault, RangeId, Registration, Scheduler, Transfer, WorkerCommand, WorkerState};
 use duet_dpf::Width;
 use duet_ledger::{BlockBody, Manifest, Policy};
 use duet_protocol::{Parameters, Party, Round};
@@ -184,4 +184,23 @@ fn no_worker_moves_for_the_balance_after_an_interval_with_repeated_batches() {
     harness.run_for(10_000);
     harness.report_event(5, AggregationEvent::AccumulatorLost(Round(0)));
     assert_eq!([10_000, 15_000].map(|duration_ms| count_moves(&mut harness, duration_ms)), [0, 1]);
+}
+
+#[test]
+fn a_slow_source_is_cordoned_without_a_rate_only_if_its_range_has_no_other_worker() {
+    for (has_other_worker, expected) in [(false, Some(Fault::MissedLeases)), (true, None)] {
+        let mut harness = create_harness();
+        add_worker(&mut harness, 0, RANGES[0], &[0, 1]);
+        (1..3).for_each(|number| _ = add_worker(&mut harness, number, RANGES[1], &[number as u32 - 1]));
+        if has_other_worker {
+            add_worker(&mut harness, 3, RANGES[0], &[]);
+        }
+        harness.run_for(SETTLING_MS);
+        let source = create_registration(0).session.worker;
+        let transfer = Transfer { source, byte_count: 0, bytes_per_second: None, is_slow: true };
+        (1..3).for_each(|reader| harness.report_events(reader, vec![Event::Transfers(vec![transfer])]));
+        harness.run_for(SETTLING_MS);
+        let fault = harness.scheduler.get_directory().get_member(source).unwrap().state.get_fault();
+        assert_eq!(fault, expected, "has_other_worker={has_other_worker}");
+    }
 }
