@@ -33,6 +33,8 @@ Their phones also sent late, duplicate, damaged, malformed and hostile uploads, 
 
 A record cannot show that a key hides its rows. Not checked: power loss, the differential-privacy mode under faults, `duet abandon`, the index, and catalogs above 200,000 rows under faults.
 
+Three such runs, one under load and 14 of the cases below were repeated on commit 419adba4, with 70 faults and 7,755 listed uploads. All held.
+
 ## Regression cases
 
 Each of 115 scripts had shown a bug of 0.3.0. They were adapted to the co-signed retention, `duet recover --trust-peer`, wire version 3, the default rule, `close()` in Python, and today's memory and disk limits.
@@ -95,6 +97,6 @@ The third run gave the clients CPUs of their own, and sampled every thread. The 
 - A publication then takes longer than a round of 400 takes to fill. Two sealed rounds stop the ledger, and the rate becomes one round for each publication.
 - The time is spent inside single attempts, so it is the servers' queues and not the phones' backoff. One in 11 admitted fetches was held until the phone's timeout of 30 s.
 
-With rounds of up to 4,000, the same load gave 169 and then 138 acks a second, and no upload failed. The capacity is higher there, so that is about 2.4 times the capacity.
+With rounds of up to 4,000, the same load gave 169 and then 138 acks a second, and no upload failed. The capacity is higher there, so that is at most 2.4 times the capacity.
 Upload p99 still rose to 6 and then 16 s, with the client up to 2.7 s behind its schedule. Larger rounds thus avoid the loss of half the throughput, but not the latency.
 No fix was tried. The candidates are to bound the CPU time of refusals before the handshake, and to refuse a fetch that cannot be answered within the phone's timeout.
