@@ -99,4 +99,4 @@ The third run gave the clients CPUs of their own, and sampled every thread. The 
 
 With rounds of up to 4,000, the same load gave 169 and then 138 acks a second, and no upload failed. The capacity is higher there, so that is at most 2.4 times the capacity.
 Upload p99 still rose to 6 and then 16 s, with the client up to 2.7 s behind its schedule. Larger rounds thus avoid the loss of half the throughput, but not the latency.
-No fix was tried. The candidates are to bound the CPU time of refusals before the handshake, and to refuse a fetch that cannot be answered within the phone's timeout.
+The tester tried no fix, and [later attempts](pace-of-answers.md#local-fixes-that-did-not-help-clearly) gave no clear gain. The candidates are to bound the CPU time of refusals before the handshake, and to refuse a fetch that cannot be answered within the phone's timeout.

@@ -53,6 +53,31 @@ Both published 5,000 updates in 38 s. Refused uploads fell from 145 to 1, and up
 A refused phone's window came from the measured rate of fetches, which is 25 a second on a cold worker. 1,500 refusals then meant up to a minute. The virtual queue is now at most 3 s
 plus four times the age of the overload, so the same burst gets 1 to 5 s, and longer windows only if it is refused again. That doubled the refusals in the run above, from 3,147 to 6,508.
 
+## Local fixes that did not help clearly
+
+These followed [the independent check](check-of-release-0-5-0.md#where-the-time-goes-in-an-overload), with its load generator, 200,000 rows, rounds of 400 and 6 workers for each operator on 3 hyperthreads of a Zen 5.
+The build had the dev profile. The load was 230 sessions a second, about three times the capacity, because the client had only 2 hyperthreads. The figures cover seconds 15 to 40 of the overload.
+Other work kept the load average between 39 and 437, and the unchanged program varied by a factor of 1.8. None of the changes is in the product.
+
+The code has three faults:
+
+1. A fetch is not part of the backlog while its body arrives, or while it waits for a free round or for its version. A publication releases all waiting fetches at once, and up to 1,436 were admitted in 3 s.
+2. When publication is the bottleneck, the uploads' limit overstates the throughput: it was 66 at a worker with about 10 acks a second. The pace, and so the estimate of the backlog, is at least half of the limit's throughput.
+3. A refused phone's window follows the fetches' limit, which was 291 and 955 in two samples. That is a few milliseconds for each phone, while answers leave every 100 ms, so the windows stay short.
+
+| Change | Acks a second, each run | Upload p99 in s | Refused attempts in 25 s |
+|---|---|---|---|
+| None | 51, 44, 80, 59 | 19, 45, 16, 25 | 11,838, 6,327, 13,015, 13,055 |
+| A: count a fetch from its admission, and hold answers for up to 8 s while the rounds are full | 62 | 15 | 18,584 |
+| A, and for 20 s after full rounds a pace of at most 1.28 times the acks | 44 | 31 | 15,044 |
+| B: the same, with a least pace of a sixteenth of the limit's throughput | 53, 48 | 8, 14 | 15,028, 29,810 |
+| Without A: 1.1 times the acks, a sixteenth after full rounds and otherwise an eighth, and half the surge factor | 39 | 18 | 15,735 |
+| C: windows from the longer of the fetches' interval and the pace's | 89, 31 | 15, 34 | 7,852, 821 |
+
+B shortened the uploads in both runs, but gained no throughput, and its earlier refusals caused more retries. It would also slow the first 20 s after a stalled publication.
+C had the best run and the worst. In the worst the load average reached 437, and the client was 8 s behind its schedule. At 80 sessions a second C gave 73 and 70 acks a second, against 74 to 77 without it.
+B and C together were not measured. They are the next experiment, on an idle machine.
+
 ## Still open
 
 - With limits near 20 the workers' shares wander, and the worker with the smallest has the slowest uploads. So small workers miss a p99 of 3 s.
