@@ -35,7 +35,10 @@ which also lets a worker tell an older request from a newer or a foreign one. A 
 - The first version drew the cover again only if service discovery showed the growth. A language model's review found that a leader could show it after the first fetch, so that no
   new row ever got cover. The phone now fetches again until its selection and the fetched version have the same size.
 
-## The pause: a miss
+## The pause
+
+The release (`10885db9`) meets the target. In three runs on the machine described below, with link-time optimization and no delay between the operators, the first growth paused uploads for 3.9, 4.0 and 4.0 s,
+and the second for 5.1, 5.4 and 4.9 s. Every check passed. A delay of 70 ms was not measured again. The first version missed it, as follows.
 
 The target was 10 s at 2,000,000 rows. `benchmarks/scenarios/growth-2m.toml` ran six times on an idle machine with 32 threads of Zen 3, which both operators' 8 workers and the phones share.
 It was a release build without link-time optimization, from before shards were stored as deltas. Every run passed all checks and cordoned no worker.
@@ -64,7 +67,7 @@ While two sealed rounds wait, sessions are refused at their start. With only the
 | The pause, with new bounds | 8.5, 8.5 and 11.1 s | 7.4, 7.1 and 7.8 s |
 
 The pause's own gain is within the noise with the same bounds, because the preceding rounds take most of it. Part of the gain is the phones' CPU time, which a real cluster does not pay. The cost is that a recommendation's fetch now waits during that version too.
-The run at 2,000,000 rows was not repeated. On a disk that other jobs kept busy, three runs before the change had pauses of 10 to 58 s, nearly all of it while the copies were stored.
+On a disk that other jobs kept busy, three runs before the change had pauses of 10 to 58 s, nearly all of it while the copies were stored.
 
 Two remedies are untried, and neither is local. The growth could be part of the preceding round's version, which saves one publication. Or the new geometry could accept the keys of the old one for `max_staleness` rounds, which ends the pause.
 

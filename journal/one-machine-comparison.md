@@ -1,6 +1,58 @@
 # 0.5.0 against 0.4.0 on one idle machine
 
-The changes of 0.5.0 were each measured on a busy machine. This compares their sum with 0.4.0 (`acd8056`) on an idle one. **Every target of this comparison is missed or unconfirmed.**
+The changes of 0.5.0 were each measured on a busy machine. This compares their sum with 0.4.0 (`acd8056`) on an idle one.
+
+## The release
+
+Commit `10885db9`, with the scenarios of `benchmarks/scenarios/one-machine` on a Zen 3 with AVX2. The [method](#method) is that of the earlier comparison, and every check passed.
+**Both targets at 2,000,000 rows are missed, and so is that of the differential-privacy mode.** The [profiles](profiles-of-modes-and-commands.md) say why.
+
+| Updates a server CPU-second | Target | Ratio of the medians, steady state | Whole run |
+|---|---|---|---|
+| 2,000,000 rows, Gaussian values | 1.25 | **1.00** | 0.92 |
+| 2,000,000 rows, the ranking rule against Gaussian values of deviation 1 | 1.4 | **1.04** | 0.86 |
+| The same in 5 rounds of 12,000, at `c01c7d10` | 1.4 | **0.94**, from one round | 0.83 |
+| 200,000 rows | 0.95 | 0.98 | 0.98 |
+| 200,000 rows, rounds of 12,000 | 0.95 | 0.96, from one round | 0.98 |
+| One-thread workers | 0.95 | 1.02, from one round | 0.97 |
+| The differential-privacy mode | 0.95 | **0.36** | **0.42** |
+
+| Scenario | 0.4.0, steady state | 0.5.0, steady state | 0.4.0, whole run | 0.5.0, whole run | Wall seconds, 0.4.0 | Wall seconds, 0.5.0 |
+|---|---|---|---|---|---|---|
+| `gaussian-2m` | 10.98, 14.94, 14.40 | 12.54, 14.71, 14.36 | 10.50, 14.37, 13.74 | 11.73, 13.10, 12.68 | 70, 52, 54 | 65, 58, 60 |
+| `ranking-2m` | 11.73, 14.86, 12.45 | 12.98, 13.23, 12.95 | 11.52, 14.13, 13.06 | 11.21, 11.37, 11.14 | 65, 52, 56 | 67, 67, 68 |
+| The same, rounds of 12,000 | 14.25, 13.86, 15.67 | 12.92, 15.51, 13.33 | 12.71, 13.70, 14.92 | 11.33, 12.53, 10.86 | 166, 155, 143 | 194, 175, 201 |
+| `gaussian-200k` | 69.5, 74.2, 73.6 | 72.3, 75.4, 71.2 | 67.6, 70.3, 71.5 | 68.7, 70.2, 69.2 | 26, 25, 24 | 30, 29, 30 |
+| `large-rounds-200k` | 73.5, 79.4, 74.0 | 67.7, 70.9, 78.5 | 71.0, 74.6, 73.2 | 66.9, 71.7, 75.9 | 41, 39, 40 | 53, 49, 47 |
+| `one-thread-200k` | 111.9, 75.3, 86.1 | 79.2, 89.2, 87.7 | 75.5, 76.5, 77.4 | 69.8, 74.2, 76.3 | 16, 16, 15 | 20, 20, 19 |
+| `privacy-200k` | 54.3, 72.8, 79.1 | 24.1, 26.3, 26.2 | 57.4, 61.8, 65.2 | 24.3, 25.9, 26.8 | 15, 14, 15 | 32, 30, 29 |
+
+- **The ranking rule's 1.04 is no gain.** The runs of 0.4.0 span 27%, and the virtual CPUs waited 45 s for their host in its first series, against at most 8 s in any other.
+- **By wall time, 200,000 rows are about 20% slower** in all three Gaussian scenarios, although the servers' CPU time is within 5%. The phones share the machine, and took 27% more CPU time than those of 0.4.0 in one profile.
+  Whether they explain all of it was not traced.
+- **A whole run costs more** at 2,000,000 rows, because the first two rounds evaluate every row at 16 bits.
+- **Egress** for each update was 391 to 400 KB under the ranking rule in rounds of 3,000, and 318 to 323 KB in rounds of 12,000.
+
+**AVX-512** was available only on a busy machine: six hyperthreads of a Zen 5, at a load average of 90 to 580. Release builds of 0.4.0 and of `f4923f23` alternated three times over 2,000,000 rows, with 6 rounds of 2,000 phones,
+512 sessions and 2 workers for each operator. Every check passed. The CPU time of single rounds varied by a factor of 2, so the steady ratios, which cover two rounds, are weak.
+
+| | 0.4.0, steady state | 0.5.0, steady state | Ratio | 0.4.0, whole run | 0.5.0, whole run | Ratio |
+|---|---|---|---|---|---|---|
+| Gaussian | 22.3, 20.9, 26.3 | 27.3, 27.6, 22.0 | 1.22 | 24.6, 23.3, 26.0 | 22.1, 22.1, 22.7 | 0.90 |
+| Ranking | 24.9, 24.3, 28.7 | 21.9, 21.1, 21.0 | 0.85 | 23.8, 25.7, 23.1 | 18.6, 20.0, 19.3 | 0.81 |
+
+The kernels ran on the Zen 3 at `558a5a78`, whose program is the release's. Cells are nanoseconds per (phone, row) on one thread.
+
+| | 0.4.0, 200,000 rows | 0.5.0, 200,000 rows | 0.4.0, 2,000,000 rows | 0.5.0, 2,000,000 rows |
+|---|---|---|---|---|
+| The mix without limits | 9.52, 9.25, 10.94 | 9.91, 13.52, 10.19 | 8.64, 8.31, 9.11 | 8.56, 9.75, 8.57 |
+| The mix | | 12.21, 12.32, 11.68 | | 10.14, 10.34, 10.44 |
+| The mix, every row checked | | 41.5, 55.8, 42.9 | | 38.5, 40.1, 39.2 |
+| Fetch | 2.58, 2.44, 2.52 | 2.86, 4.45, 2.77 | 2.19, 2.20, 2.17 | 2.43, 3.02, 2.21 |
+
+## An earlier comparison
+
+The rest of this entry is from before the last changes to the kernels and to the widths. Every target was then missed or unconfirmed.
 
 | Updates a server CPU-second, ratio of the medians | Target | Measured |
 |---|---|---|
