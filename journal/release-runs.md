@@ -47,3 +47,7 @@ No number of calls grows faster than the workers. The gateways' bytes grew ten t
 
 **A tenth of the size** had 52 and 42 one-core Zen 4 workers, 24 cores of load, rounds of 20,000 and 6,000 sessions in progress, at commit `f4923f23`. `duet check` passed. A round took 7.9 to 8.3 s, and was published 2.1 to 2.8 s after its seal.
 The round in which the primary and two workers stopped took 10.1 s. The load machines were about 80% busy, and the leader's serving workers about 90%. In two of those, the kernel, the overlay and the hypervisor took 64% of the time, and scans 5%.
+
+## 500 machines
+
+A request for 1,000 machines was refused, and 500 was the limit. The question became whether 450 workers with two cores each publish 200,000 updates in 6 s.
