@@ -51,3 +51,47 @@ The round in which the primary and two workers stopped took 10.1 s. The load mac
 ## 500 machines
 
 A request for 1,000 machines was refused, and 500 was the limit. The question became whether 450 workers with two cores each publish 200,000 updates in 6 s.
+They took 6.2 s on average, at commit `419adba4`, and `duet check` passed on 2,480,880 updates. [The scaling page](../docs/reference/scaling.md#500-machines) has each phase.
+Version 0.2.2 took 10 to 11 s on 1,000 one-core machines. Those were other machines, so that is no ratio, and **whether 900 separate workers keep up remains unanswered**.
+
+- The 32 workers that were sampled in detail were 77% busy, and few fetches were refused after the fourth round. More sessions in progress might have given a higher rate.
+- The leader started with 199 serving workers. One adjustment moved 40 of them, 14 s into the load, and the later ones moved 12 and 9.
+- The election took 1.3 s. The last batch of the round with the faults was assigned 6.8 s after its seal, probably because its holders were frozen. Meanwhile the next round filled, and two sealed rounds refused 8,446 uploads.
+- Those two versions were published 1.1 s apart. 2,111 loads of a shard then failed because the source had moved on to the later version.
+
+## The reference fleet
+
+Zen 4, in the order Gaussian, 0.4.0, ranking. There was one run of each and not three in alternation, because each takes about 55 core-hours. All five checks passed, and [the scaling page](../docs/reference/scaling.md#results) has the figures.
+
+| Target | Result | |
+|---|---|---|
+| A Gaussian round 2.0 times as fast as 0.4.0 | 1.51, as it was on Zen 5 at `61197847` | Missed |
+| A ranking round 2.2 times as fast as that Gaussian one | 1.31, as it was there too | Missed |
+| Workers 85% busy | 85%, of which 7 to 9% was withheld | Met, if withheld time counts |
+| The same with 70 ms between the operators | 80%: the leader's 86%, and the helper's 73% | Missed |
+| Seal to publication in 3 s | 3.1 to 3.3 s under the ranking rule, and 3.5 to 12.8 s with Gaussian values | Missed |
+| The first two rounds in 12 s, with no refused upload | 11.7 and 10.8 s with none; under the ranking rule 13.5 and 12.0 s with 26 | Met with Gaussian values only |
+| Both p99 in 1 s at 70% of the rate | 1.3 to 2.0 s | Missed |
+| Both in 3 s while a worker and a primary die | 2.1 and 2.6 s | Met |
+
+A helper with two thirds of the leader's cores was not run. The gain is 1.37 times from busier cores, and 1.10 from less work for each update. The leader is the limit, with its workers 90% busy,
+so [what stands in the way](where-the-time-goes.md#what-stands-in-the-way) is unchanged.
+
+**Two steady rounds needed a widened pass without any sudden hit**: one of 1,563 rows with Gaussian values, and one of 344 rows under the ranking rule. Each pass took 6 to 7 s. Why those rows were beyond correction was not traced.
+
+**The roles now follow a change of widths in one step.** When the rows went from 16 bits to 8, three workers changed to serving at once, 11 s after the publication, and the next three rounds were equally long. Four had taken 105 s before.
+
+**The end of a load misleads them.** About 10 s after the ranking load stopped, the leader went from 12 serving workers to 26, the most that it allows, and the helper to 25. An idle operator adjusts nothing, so the next load started with
+7 evaluating workers. It needed three adjustments and 50 s to recover, and its first round took 87 s and refused 689 uploads. The earlier run on Zen 4 had gone from 7 to 16 at the helper, so the larger steps did not introduce this, but they may worsen it.
+Probably the interval's median was a busy sample for one role and an idle one for the other. It was found too late for this release. Skipping an interval in which the load falls by half would be the first thing to try.
+
+The load at 70 ms had a session of 233 KB without a retry, as did the next, against 190 KB in the first. That was seen before and is still not traced.
+
+## The cost
+
+| Run | Core-hours |
+|---|---|
+| 30,000,000 rows | 112 |
+| A tenth of 1,000 machines | 11 |
+| 500 machines, of which half was their start | 223 |
+| The reference fleet | 253 |

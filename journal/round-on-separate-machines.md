@@ -29,7 +29,19 @@ That leaves the question of the full size: whether 33 workers for each operator,
 
 ## 33 workers for each operator
 
-Zen 5 this time, commit `61197847`, in the order Gaussian, 0.4.0, ranking. [docs/reference/scaling.md](../docs/reference/scaling.md) has the results. There was one run of each, not three in alternation, because each takes about 40 core-hours.
+Zen 5 this time, commit `61197847`, in the order Gaussian, 0.4.0, ranking. There was one run of each, not three in alternation, because each takes about 40 core-hours.
+
+| | 0.4.0, Gaussian | Gaussian | Ranking rule, with the range check and the guard |
+|---|---|---|---|
+| A steady round | 55.4 s | 36.4 s | 42.4 s |
+| Updates a second for each core | 13.1 | 19.9 | 17.1 |
+| The workers' busy time, with about 4% that the hypervisor withheld | 58% | 81% | 79% |
+| Seal to publication, steady | 6.6 s | 2.6 s | 2.1 s |
+| Fetch p99 when saturated, with the waits of refused phones | 49 s | 5.3 s | 12 s |
+| Upload p99 when saturated | 1.4 s | 2.9 s | 2.8 s |
+| Egress for each update | 369 KB | 274 KB | 293 KB |
+
+**Below saturation.** At 70% of the ranking rule's rate, fetch p99 was 0.9 s and upload p99 1.0 s, in one round with no publication beside it.
 
 | | Rounds, s | Idle: the leader's serving and evaluating workers | The helper's |
 |---|---|---|---|

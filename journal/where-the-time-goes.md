@@ -16,7 +16,7 @@ computes 2.7 × 10^12 blocks a round. A loop of nothing but AES rounds, on all c
 
 ## Before the work on bytes and idle time
 
-Commit `98ca1f45`, the fourth round of `fleet-gaussian.toml`, on the [reference fleet](../docs/reference/scaling.md#method). These machines were Zen 4 hyperthreads, with half the AES rate of Zen 5.
+Commit `98ca1f45`, the fourth round of `fleet-gaussian.toml`, on the [reference fleet](../docs/reference/scaling.md#results). These machines were Zen 4 hyperthreads, with half the AES rate of Zen 5.
 It is one run, and `duet check` passed on its 1,054,982 updates.
 
 | | |
