@@ -1,7 +1,7 @@
 """Tests of the installed wheel and of the examples against a live cluster. `.ci/checks/bindings` runs them."""
 
 import asyncio
-import contextlib
+import cProfile
 import json
 import operator
 import os
@@ -10,7 +10,6 @@ import shutil
 import socket
 import subprocess
 import sys
-import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -157,16 +156,18 @@ def test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings(cluste
     """A phone without a token fails just before it draws the fetch's delay, so no delay hides the measured work."""
     phone = open_phone(cluster, tmp_path)
 
-    async def measure_cpu_seconds(rating_count: int) -> float:
-        phone.set_ratings([Rating(row=row, value=3.0) for row in range(rating_count)])
-        start_seconds = time.thread_time()
-        with contextlib.suppress(TokenRequiredError):
-            await phone.recommend(None, candidates=[], count=0)
-        return time.thread_time() - start_seconds
+    async def count_function_calls(rating_count: int, is_argument: bool = False) -> int:
+        ratings = [Rating(row=row, value=3.0) for row in range(rating_count)]
+        phone.set_ratings(ratings)
+        with cProfile.Profile() as profile, pytest.raises(TokenRequiredError):
+            await phone.recommend(ratings if is_argument else None, candidates=[], count=0)
+        return sum(entry.callcount for entry in profile.getstats())
 
-    samples = [[asyncio.run(measure_cpu_seconds(count)) for count in (10, 1000)] for _ in range(50)]
+    # The minimum omits further polls of the call's future, whose number depends on the SDK's thread.
+    samples = [[asyncio.run(count_function_calls(count)) for count in (10, 1000)] for _ in range(50)]
     small, large = (min(column) for column in zip(*samples, strict=True))
-    assert large < 2 * small, f"1000 ratings take {large} s before the delay is drawn, and 10 take {small} s"
+    assert large < 2 * small, f"1000 ratings take {large} function calls before the delay is drawn, and 10 take {small}"
+    assert asyncio.run(count_function_calls(1000, is_argument=True)) > 2 * small, "the count misses a conversion"
 
 
 def test_recommendations_of_a_round_share_max_sent_bytes(cluster: Cluster, tmp_path: Path) -> None:
