@@ -17,4 +17,4 @@ The project's own records list these, and a tester that is a language model foun
 |---|---|---|
 | A marked version | Authenticated totals, or [a separate round for each base version](deviating-operator.md#what-stays-open) | `a_version_that_one_phone_trains_on_does_not_show_its_rows` |
 | Foreign blocks in a damaged copy | A checksum for each block of a stored file. Sending no damaged copy would lose acked uploads that [four copies recover](damaged-copies.md#reconstruction). | `a_damaged_copy_gives_the_other_operator_no_foreign_block` |
-| The bindings convert the ratings before a delay is drawn | Passing the ratings in a separate call. The generated code converts them before the SDK runs. | `test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings` |
+| The bindings convert the ratings before a delay is drawn | Passing the ratings in a separate call. The generated code converts them before the SDK runs. | `test_the_work_before_a_fetch_does_not_depend_on_the_number_of_ratings` Version 0.5.0 fixed this with `set_ratings`. |
