@@ -145,7 +145,7 @@ impl Ledger {
             }
             Stored::Format1(command) => self.apply_format_1(command),
             Stored::Format2(command) | Stored::Format3(command) => (self.apply_format_3(command), true),
-            Stored::Current(command) => (self.apply_command(command), true),
+            Stored::Format4(command) | Stored::Current(command) => (self.apply_command(command), true),
         };
         if is_legacy {
             self.settings.set_legacy_revisions(self.chain.get_height());

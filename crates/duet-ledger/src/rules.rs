@@ -25,11 +25,13 @@ pub enum Rules {
     /// An agreed `min_round_size` applies to an open round that has waited for a day.
     /// Both operators have one retention, which is part of the state. They can abandon lost data, and agree on parameters
     /// while another change awaits its round.
-    #[default]
     V4 = 4,
+    /// The rules of the releases after 0.5.0.
+    #[default]
+    V5 = 5,
 }
 
 impl Rules {
     /// The rules of new blocks.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 }

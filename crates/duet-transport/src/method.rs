@@ -10,7 +10,7 @@ pub const MAX_BULK_MESSAGE_BYTES: usize = 256 << 20;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 
 /// The protocol that both ends name in the TLS handshake. The number is the wire version.
-pub(crate) const ALPN_RPC: &[u8] = b"duet/4";
+pub(crate) const ALPN_RPC: &[u8] = b"duet/5";
 
 /// Further calls on one connection wait in the client. One worker can have thousands of uploads in progress.
 pub(crate) const MAX_CONCURRENT_CALLS: usize = 8192;

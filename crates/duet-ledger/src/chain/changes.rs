@@ -66,7 +66,7 @@ impl Summary {
     pub(super) fn seal_change_round(&mut self) {
         self.seal_catalog_round();
         let parameters = self.get_waiting_parameters();
-        let Summary { rules, counters, extension, extension_v3, extension_v4 } = self;
+        let Summary { rules, counters, extension, extension_v3, extension_v4, .. } = self;
         if let Some(ScheduledChange { round: round @ None, .. }) = &mut extension.changes.scheduled
             && counters.open_upload_count == 0
             && !counters.are_rounds_full()

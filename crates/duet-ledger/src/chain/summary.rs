@@ -24,6 +24,7 @@ pub(crate) struct Summary {
     pub(super) extension: Extension,
     pub(super) extension_v3: ExtensionV3,
     pub(super) extension_v4: ExtensionV4,
+    pub(super) extension_v5: ExtensionV5,
 }
 
 /// The whole summary under [`Rules::V1`].
@@ -76,6 +77,10 @@ pub(super) struct ExtensionV4 {
     pub(super) catalog: CatalogState,
 }
 
+/// What [`Rules::V5`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct ExtensionV5 {}
+
 /// The first version that was published in one hour of the ledger's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HourMark {
@@ -92,19 +97,22 @@ impl Default for Summary {
 
 impl From<Counters> for Summary {
     fn from(counters: Counters) -> Self {
-        let (extension, extension_v3, extension_v4) = Default::default();
-        Self { rules: Rules::V1, counters, extension, extension_v3, extension_v4 }
+        let (extension, extension_v3, extension_v4, extension_v5) = Default::default();
+        Self { rules: Rules::V1, counters, extension, extension_v3, extension_v4, extension_v5 }
     }
 }
 
 impl BorshSerialize for Summary {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules, counters, extension, extension_v3, extension_v4 } = self;
+        let Self { rules, counters, extension, extension_v3, extension_v4, extension_v5 } = self;
         (rules, counters, extension).serialize(writer)?;
         if *rules >= Rules::V3 {
             extension_v3.serialize(writer)?;
         }
-        if *rules >= Rules::V4 { extension_v4.serialize(writer) } else { Ok(()) }
+        if *rules >= Rules::V4 {
+            extension_v4.serialize(writer)?;
+        }
+        if *rules >= Rules::V5 { extension_v5.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -115,7 +123,9 @@ impl BorshDeserialize for Summary {
             if rules >= Rules::V3 { ExtensionV3::deserialize_reader(reader)? } else { ExtensionV3::default() };
         let extension_v4 =
             if rules >= Rules::V4 { ExtensionV4::deserialize_reader(reader)? } else { ExtensionV4::default() };
-        Ok(Self { rules, counters, extension, extension_v3, extension_v4 })
+        let extension_v5 =
+            if rules >= Rules::V5 { ExtensionV5::deserialize_reader(reader)? } else { ExtensionV5::default() };
+        Ok(Self { rules, counters, extension, extension_v3, extension_v4, extension_v5 })
     }
 }
 

@@ -22,15 +22,15 @@ use crate::chain::RetentionRecord;
 use crate::{AckedBlock, BlockBody, Checkpoint, Command, RoundAge, Settings, VoidableAgreement};
 
 const VERSION_MARKER: u8 = 0xff;
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// A command in the Raft log, in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LogEntry(pub(crate) Stored<v1::Command, v3::Command, v3::Command, Command>);
+pub struct LogEntry(pub(crate) Stored<v1::Command, v3::Command, v3::Command, Command, Command>);
 
 /// The serializable form of a [`Ledger`](crate::Ledger), in the format of any release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, v2::Snapshot, v3::Snapshot, Snapshot>);
+pub struct LedgerSnapshot(pub(crate) Stored<v1::Snapshot, v2::Snapshot, v3::Snapshot, Snapshot, Snapshot>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
@@ -45,10 +45,11 @@ pub(crate) struct Snapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Stored<Format1, Format2, Format3, Current> {
+pub(crate) enum Stored<Format1, Format2, Format3, Format4, Current> {
     Format1(Format1),
     Format2(Format2),
     Format3(Format3),
+    Format4(Format4),
     Current(Current),
 }
 
@@ -62,7 +63,7 @@ impl LogEntry {
             Stored::Format2(command) | Stored::Format3(command) => {
                 Self::from(command.clone().into_current()?).get_author()
             }
-            Stored::Current(command) => match command {
+            Stored::Format4(command) | Stored::Current(command) => match command {
                 Command::Propose(_) | Command::Commit(_) => Some(Party::Leader),
                 Command::Append(_) => Some(Party::Helper),
                 _ => None,
@@ -77,7 +78,7 @@ impl LogEntry {
             Stored::Format2(command) | Stored::Format3(command) => {
                 command.clone().into_current().is_some_and(|command| Self::from(command).has_cosigned_block())
             }
-            Stored::Current(command) => {
+            Stored::Format4(command) | Stored::Current(command) => {
                 matches!(
                     command,
                     Command::Append(_)
@@ -103,26 +104,37 @@ impl LedgerSnapshot {
             Stored::Format1(snapshot) => snapshot.into(),
             Stored::Format2(snapshot) => snapshot.into(),
             Stored::Format3(snapshot) => snapshot.into(),
-            Stored::Current(snapshot) => snapshot,
+            Stored::Format4(snapshot) | Stored::Current(snapshot) => snapshot,
         }
     }
 }
 
-impl<Format1: BorshSerialize, Format2: BorshSerialize, Format3: BorshSerialize, Current: BorshSerialize> BorshSerialize
-    for Stored<Format1, Format2, Format3, Current>
+impl<
+    Format1: BorshSerialize,
+    Format2: BorshSerialize,
+    Format3: BorshSerialize,
+    Format4: BorshSerialize,
+    Current: BorshSerialize,
+> BorshSerialize for Stored<Format1, Format2, Format3, Format4, Current>
 {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Format1(value) => value.serialize(writer),
             Self::Format2(value) => (VERSION_MARKER, 2u8, value).serialize(writer),
             Self::Format3(value) => (VERSION_MARKER, 3u8, value).serialize(writer),
+            Self::Format4(value) => (VERSION_MARKER, 4u8, value).serialize(writer),
             Self::Current(value) => (VERSION_MARKER, FORMAT_VERSION, value).serialize(writer),
         }
     }
 }
 
-impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeserialize, Current: BorshDeserialize>
-    BorshDeserialize for Stored<Format1, Format2, Format3, Current>
+impl<
+    Format1: BorshDeserialize,
+    Format2: BorshDeserialize,
+    Format3: BorshDeserialize,
+    Format4: BorshDeserialize,
+    Current: BorshDeserialize,
+> BorshDeserialize for Stored<Format1, Format2, Format3, Format4, Current>
 {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = u8::deserialize_reader(reader)?;
@@ -132,6 +144,7 @@ impl<Format1: BorshDeserialize, Format2: BorshDeserialize, Format3: BorshDeseria
         match u8::deserialize_reader(reader)? {
             2 => Format2::deserialize_reader(reader).map(Self::Format2),
             3 => Format3::deserialize_reader(reader).map(Self::Format3),
+            4 => Format4::deserialize_reader(reader).map(Self::Format4),
             FORMAT_VERSION => Current::deserialize_reader(reader).map(Self::Current),
             version => Err(io::Error::new(
                 io::ErrorKind::InvalidData,

@@ -42,7 +42,7 @@ fn read_format_3_recording() -> Recording {
 }
 
 fn list_recordings() -> impl Iterator<Item = Recording> {
-    let recordings = (1..=Rules::LATEST as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()));
+    let recordings = (1..=Rules::V4 as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()));
     recordings.chain([read_format_3_recording()])
 }
 
@@ -195,7 +195,7 @@ fn a_later_format_is_refused_by_its_version() {
     let mut bytes = borsh::to_vec(&LogEntry::from(Command::MergeSettings(Box::default()))).unwrap();
     bytes[1] += 1;
     let error = borsh::from_slice::<LogEntry>(&bytes).unwrap_err();
-    assert_eq!(error.to_string(), "the ledger's format version is 5, expected 1 to 4");
+    assert_eq!(error.to_string(), "the ledger's format version is 6, expected 1 to 5");
 }
 
 #[test]
