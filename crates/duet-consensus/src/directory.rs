@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
@@ -21,7 +21,8 @@ use crate::{
     types::{GroupId, Identity, Membership, NodeId},
 };
 
-const LOCK_FILE: &str = "lock";
+/// An empty directory. Earlier releases first create a file of this name, so they exit before they open the store.
+const LOCK_DIRECTORY: &str = "lock";
 pub(crate) const RECREATE_FILE: &str = "recreate";
 pub(crate) const STORE_DIRECTORY: &str = "store";
 const NEW_STORE_DIRECTORY: &str = "store.new";
@@ -71,10 +72,13 @@ impl DataDirectory {
         let slot = options.get_slot()?;
         let path = std::path::absolute(&options.directory)?;
         let lock = || {
-            duet_io::create_directory(&path)?;
-            let file = File::create(path.join(LOCK_FILE))?;
-            file.try_lock().context("a running coordinator is using it")?;
-            anyhow::Ok(file)
+            let lock_path = path.join(LOCK_DIRECTORY);
+            if lock_path.is_file() {
+                let _earlier_lock = lock_entry(&lock_path)?;
+                fs::remove_file(&lock_path)?;
+            }
+            duet_io::create_directory(&lock_path)?;
+            lock_entry(&lock_path)
         };
         let lock = lock().with_context(|| format!("cannot lock the directory {}", path.display()))?;
         Ok(Self { path, slot, lock })
@@ -188,6 +192,12 @@ impl DataDirectory {
     }
 }
 
+fn lock_entry(path: &Path) -> Result<File> {
+    let file = File::open(path)?;
+    file.try_lock().context("a running coordinator is using it")?;
+    Ok(file)
+}
+
 pub(crate) fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -209,6 +219,18 @@ mod tests {
         names.sort();
         assert!(names.pop().unwrap().starts_with(SUPERSEDED_PREFIX));
         assert_eq!(names, ["corrupt-12", "corrupt-backup", "lock", "superseded-11"]);
+    }
+
+    #[test]
+    fn the_lock_file_of_an_earlier_release_is_replaced_once_that_release_has_stopped() {
+        let root = tempfile::tempdir().unwrap();
+        let options = Options { directory: root.path().into(), address: "a:1".into(), addresses: vec!["a:1".into()] };
+        let earlier_lock = File::create(root.path().join("lock")).unwrap();
+        earlier_lock.lock().unwrap();
+        assert!(DataDirectory::lock(&options).is_err());
+        earlier_lock.unlock().unwrap();
+        drop(DataDirectory::lock(&options).unwrap());
+        assert!(File::create(root.path().join("lock")).is_err());
     }
 
     #[test]

@@ -1,7 +1,10 @@
 //! Binds a data directory to one deployment, party and role.
 //!
-//! The binding is an empty file named `owner-v1-PARTY-ROLE-DEPLOYMENT`. It has no content that a crash could truncate
+//! The binding is an empty file named `owner-v2-PARTY-ROLE-DEPLOYMENT`. It has no content that a crash could truncate
 //! or a disk could damage. A directory without one is bound only if what it holds is this node's.
+//!
+//! The version is that of the whole directory, because a release refuses a directory with a version that it does not
+//! know. Raise it in every release that writes what the preceding one cannot read.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,7 +15,9 @@ use duet_protocol::{Deployment, Party};
 
 /// Starts the name of the file, in every format version.
 const MARKER_PREFIX: &str = "owner-";
-const FORMAT_VERSION: &str = "v1";
+const FORMAT_VERSION: &str = "v2";
+/// Releases 0.3.0 to 0.5.0 wrote this version.
+const EARLIER_FORMAT_VERSION: &str = "v1";
 /// Starts the name of a worker's directory of blobs, which ends with the deployment ID.
 const BLOBS_PREFIX: &str = "blobs-";
 const WORKER_ROLE: &str = "worker";
@@ -36,23 +41,32 @@ pub(crate) fn bind_directory(
     verify_contents: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let (deployment_id, party) = (deployment.get_id().to_string(), format!("{party:?}").to_lowercase());
-    let own_marker = format!("{MARKER_PREFIX}{FORMAT_VERSION}-{party}-{role}-{deployment_id}");
+    let [own_marker, earlier_marker] = [FORMAT_VERSION, EARLIER_FORMAT_VERSION]
+        .map(|version| format!("{MARKER_PREFIX}{version}-{party}-{role}-{deployment_id}"));
     let bind = || {
         let names = list_names(directory)?;
-        if let Some(marker) = names.iter().find(|name| name.starts_with(MARKER_PREFIX) && **name != own_marker) {
+        let is_foreign =
+            |name: &&String| name.starts_with(MARKER_PREFIX) && ![&own_marker, &earlier_marker].contains(name);
+        if let Some(marker) = names.iter().find(is_foreign) {
             match marker.split('-').collect::<Vec<_>>()[1..] {
-                [FORMAT_VERSION, party, role, id] => bail!("it belongs to a {party} {role} of deployment {id}"),
-                _ => bail!("the file {marker} has an unknown format, expected {FORMAT_VERSION}"),
+                [FORMAT_VERSION | EARLIER_FORMAT_VERSION, party, role, id] => {
+                    bail!("it belongs to a {party} {role} of deployment {id}")
+                }
+                _ => bail!(
+                    "a later release has written it: the file {marker} has an unknown format, expected {FORMAT_VERSION}"
+                ),
             }
         }
-        if !names.contains(&own_marker) {
+        if names.contains(&earlier_marker) {
+            fs::rename(directory.join(&earlier_marker), directory.join(&own_marker))?;
+        } else if !names.contains(&own_marker) {
             check_blob_directories(&names, &deployment_id, role)?;
             verify_contents()?;
             duet_io::create_directory(directory)?;
             File::create(directory.join(&own_marker))?.sync_all()?;
-            duet_io::sync_directory(directory)?;
         }
-        Ok(())
+        // An earlier process may have ended before this sync.
+        Ok(duet_io::sync_directory(directory)?)
     };
     bind().with_context(|| {
         format!("a {party} {role} of deployment {deployment_id} cannot use the directory {}", directory.display())

@@ -21,6 +21,9 @@ use tokio::time::sleep;
 const DIRECTORY_PREFIX: &str = "blobs-v1-";
 /// Starts the name of every file that is deleted when the directory is opened.
 pub(super) const TEMPORARY_PREFIX: &str = ".tmp";
+/// The name of an empty subdirectory. Releases up to 0.2.2 read no owner file, and would delete every delta as corrupt. They
+/// exit instead, because they cannot delete this entry as a temporary file.
+const FORMAT_MARKER: &str = ".tmp-format-2";
 /// Each operation occupies a thread, and a disk that hangs must not take all of the runtime's.
 const MAX_OPERATIONS: usize = 64;
 const DELETION_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -87,10 +90,14 @@ impl FileSystemDisk {
         Ok(disk)
     }
 
+    fn list_entries(&self) -> io::Result<Vec<fs::DirEntry>> {
+        let is_marker = |entry: &fs::DirEntry| entry.file_name() == FORMAT_MARKER;
+        fs::read_dir(&self.path)?.filter(|entry| !entry.as_ref().is_ok_and(is_marker)).collect()
+    }
+
     /// Deletes what an earlier process left. A deletion that fails is repeated in the background.
     fn delete_temporary_files(&self) -> io::Result<()> {
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
+        for entry in self.list_entries()? {
             let name = entry.file_name().to_string_lossy().into_owned();
             if name.starts_with(TEMPORARY_PREFIX)
                 && let Err(error) = fs::remove_file(entry.path())
@@ -139,7 +146,7 @@ impl Disk for FileSystemDisk {
                 }
             }
         };
-        fs::read_dir(&self.path)?.map(|entry| entry.and_then(describe)).collect()
+        self.list_entries()?.into_iter().map(describe).collect()
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -285,6 +292,7 @@ fn open_directory(path: &Path) -> Result<File> {
     duet_io::create_directory(path)?;
     let directory = File::open(path)?;
     directory.try_lock().context("another worker uses the directory")?;
+    duet_io::create_directory(&path.join(FORMAT_MARKER))?;
     Ok(directory)
 }
 

@@ -1,5 +1,6 @@
 //! Writes a blob to several workers, and reads it from whichever node has it.
 
+mod chain_search;
 pub(crate) mod delta;
 pub(crate) mod disk;
 mod hang;

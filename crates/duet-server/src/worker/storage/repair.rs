@@ -10,11 +10,12 @@ use duet_ledger::BlobId;
 use duet_protocol::Payload;
 use duet_transport::Side;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
 
 use super::Storage;
-use super::delta::{MAX_READ_CHAIN_LENGTH, decode_verified_chain, find_delta_base, reconstruct_delta};
-use super::reconstruction::reconstruct_blob;
+use super::chain_search::{list_intact_files, search_chain};
+use super::delta::decode_verified_chain;
 use crate::api::{ReadDamagedCopies, ReadDamagedCopy};
 use crate::worker::compute::Priority;
 use crate::worker::view::wait_for_value;
@@ -106,33 +107,42 @@ impl Storage {
         bail!("from the other operator: {error}; {damaged_count} damaged copies do not determine it{refusal}")
     }
 
-    /// Reconstructs the file of `blob` and, as long as the result is a delta, that of its base.
+    /// Reconstructs `blob` from what its holders have of its file and of that file's bases.
     async fn reconstruct_chain(&self, blob: BlobId) -> Result<Payload, Damage> {
-        let mut chain = vec![(blob, self.reconstruct_file(blob, blob).await?)];
-        while let Some(base) = chain.last().and_then(|(id, bytes)| find_delta_base(*id, bytes))
-            && chain.len() < MAX_READ_CHAIN_LENGTH
-        {
-            chain.push((base, self.reconstruct_file(blob, base).await?));
+        let damage = Mutex::default();
+        // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
+        for asks_peer in [false, true] {
+            if let Some(chain) = search_chain(blob, |id| self.read_intact_files(blob, id, asks_peer, &damage)).await {
+                let bytes = self.compute.run(Priority::Evaluation, move || decode_verified_chain(chain)).await;
+                let bytes = bytes.map_err(|error| (1, format!("; {error:#}")))?;
+                tracing::warn!(?blob, "reconstructed a blob from damaged copies");
+                return Ok(bytes.into());
+            }
         }
-        if chain.len() == 1 {
-            return Ok(chain.remove(0).1);
-        }
-        let bytes = self.compute.run(Priority::Evaluation, move || decode_verified_chain(chain)).await;
-        bytes.map(Payload::from).map_err(|error| (1, format!("; {error:#}")))
+        Err(damage.into_inner())
     }
 
-    /// Returns an intact file of `id`, whole or a delta, from what the holders of `blob` have of it.
-    async fn reconstruct_file(&self, blob: BlobId, id: BlobId) -> Result<Payload, Damage> {
+    /// Returns the intact files of `id` that the copies on the holders of `blob` determine, and updates `damage`.
+    async fn read_intact_files(
+        &self,
+        blob: BlobId,
+        id: BlobId,
+        asks_peer: bool,
+        damage: &Mutex<Damage>,
+    ) -> Vec<Payload> {
         let mut copies = self.collect_damaged_copies(blob, id).await;
-        // A damaged file can hold anything that was on its disk, so it leaves its operator only if necessary.
-        if let Some(bytes) = self.combine_copies(id, &copies).await {
-            return Ok(bytes);
+        if asks_peer {
+            match self.request_peer_copies(blob, id).await {
+                Ok(peer_copies) => copies.extend(peer_copies),
+                Err(error) => {
+                    damage.lock().1 = format!("; the other operator sent none of its own: {error:#}");
+                }
+            }
         }
-        match self.request_peer_copies(blob, id).await {
-            Ok(peer_copies) => copies.extend(peer_copies),
-            Err(error) => return Err((copies.len(), format!("; the other operator sent none of its own: {error:#}"))),
+        if id == blob {
+            damage.lock().0 = copies.len();
         }
-        self.combine_copies(id, &copies).await.ok_or((copies.len(), String::new()))
+        self.compute.run(Priority::Evaluation, move || list_intact_files(id, &copies)).await
     }
 
     pub(super) async fn handle_read_damaged_copy(
@@ -169,16 +179,5 @@ impl Storage {
             .await?;
         copies.truncate(MAX_COPIES_PER_OPERATOR);
         Ok(copies)
-    }
-
-    async fn combine_copies(&self, id: BlobId, copies: &[Payload]) -> Option<Payload> {
-        let (copy_count, copies) = (copies.len(), copies.to_vec());
-        let combine = move || {
-            let copies = Vec::from_iter(copies.iter().map(|copy| &copy[..]));
-            reconstruct_delta(id, &copies).or_else(|| reconstruct_blob(id.get_hash(), &copies).map(Payload::from))
-        };
-        let bytes = self.compute.run(Priority::Evaluation, combine).await?;
-        tracing::warn!(?id, copy_count, "reconstructed a blob from damaged copies");
-        Some(bytes)
     }
 }
