@@ -208,6 +208,8 @@ pub struct RoundStatus {
     pub parameters: MutableParameters,
     /// See [`Chain::get_min_base_version`](duet_ledger::Chain::get_min_base_version).
     pub min_base_version: Version,
+    /// See [`Chain::get_full_check_version`](duet_ledger::Chain::get_full_check_version).
+    pub full_check_version: Version,
     /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
     pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.
@@ -271,7 +273,7 @@ pub struct BaseShard {
     pub rule: Rule,
     /// The `rounds_per_epoch` in force.
     pub rounds_per_epoch: u32,
-    /// The `checks_every_row` in force.
+    /// Whether every row of every upload in the round was checked.
     pub checks_every_row: bool,
     /// Whether the round has an upload that was acked without a range check.
     pub has_unchecked_uploads: bool,

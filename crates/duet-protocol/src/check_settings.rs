@@ -3,7 +3,7 @@
 use duet_dpf::{Catalog, CheckedRows, RangeChallenge, RangeLimits};
 use duet_model::{DeviceLimits, MAX_FULLY_CHECKED_ROWS, Rule, UploadLimits};
 
-use crate::Parameters;
+use crate::{Parameters, Version};
 
 impl Parameters {
     /// Returns the range check's bounds on one row, or `None` under a rule whose uploads have no range check.
@@ -19,8 +19,14 @@ impl Parameters {
     /// Returns whether the range check tests all lanes of every row, so that no version's public checked rows matter.
     pub fn is_every_row_checked(&self) -> bool {
         // The differential-privacy mode has no activity lane, on which the guard's limits in other rows would rest.
-        self.learning.noise.is_some()
-            || self.options.checks_every_row.unwrap_or(self.catalog_rows <= MAX_FULLY_CHECKED_ROWS)
+        self.learning.noise.is_some() || self.options.checks_every_row.unwrap_or(true)
+    }
+
+    /// Gives an unset `checks_every_row` its value for uploads that were trained on `base_version`. Before the chain's
+    /// `full_check_version`, only a small catalog had every row checked.
+    pub fn resolve_checked_rows(&mut self, base_version: Version, full_check_version: Version) {
+        let default = base_version >= full_check_version || self.catalog_rows <= MAX_FULLY_CHECKED_ROWS;
+        self.options.checks_every_row.get_or_insert(default);
     }
 
     /// Returns the challenge of a base version in which these parameters are in force. `public_rows` are the checked rows of

@@ -12,8 +12,12 @@ use serde::Serialize;
 
 /// A saturated operator's time on a Zen 5 hyperthread for one session, without the next two terms.
 const SESSION_SECONDS: f64 = 9e-3;
-/// The same for each row of the catalog, under an app's own rule and with the range check.
-const ROW_SECONDS: [f64; 2] = [6.2e-9, 8.2e-9];
+/// The same for each row of the catalog, under an app's own rule.
+const UNCHECKED_ROW_SECONDS: f64 = 6.2e-9;
+/// The same with `checks_every_row = false`.
+const SAMPLED_ROW_SECONDS: f64 = 8.2e-9;
+/// The same by default. It is not fitted to a run, but derived from the kernels (`journal/checking-every-row.md`).
+const CHECKED_ROW_SECONDS: f64 = 28e-9;
 /// The same for each byte that one of its workers sends to another.
 const INTERNAL_BYTE_SECONDS: f64 = 12e-9;
 /// The same for a row of the model or of the index in one fetch.
@@ -118,10 +122,14 @@ impl Inputs {
             let range_bytes = table_count * total_bytes * row_count / f64::from(range_count);
             session.internal + f64::from(worker_count) * range_bytes / round_size
         };
+        let row_seconds = match rule {
+            Rule::AppSupplied => UNCHECKED_ROW_SECONDS,
+            _ if parameters.is_every_row_checked() => CHECKED_ROW_SECONDS,
+            _ => SAMPLED_ROW_SECONDS,
+        };
         let count_saturated_cores = |worker_count| {
-            let update_seconds = SESSION_SECONDS
-                + ROW_SECONDS[usize::from(rule != Rule::AppSupplied)] * row_count
-                + INTERNAL_BYTE_SECONDS * count_internal_bytes(worker_count);
+            let update_seconds =
+                SESSION_SECONDS + row_seconds * row_count + INTERNAL_BYTE_SECONDS * count_internal_bytes(worker_count);
             // The index has three quarters of a serving table's bytes.
             let refresh_seconds =
                 SESSION_SECONDS + SCAN_ROW_SECONDS * 1.75 * row_count + INTERNAL_BYTE_SECONDS * refresh.internal;

@@ -72,6 +72,7 @@ impl Build {
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
         let has_unchecked_uploads =
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
+        let checks_every_row = self.version.get_source_round().is_some_and(|round| chain.is_round_fully_checked(round));
         let (replacement, assignment) = (chain.get_replacement(), chain.derive_next_assignment());
         let create_base = |(index, &hash): (u32, _)| BaseShard {
             catalog_rows: parameters.catalog_rows,
@@ -85,7 +86,7 @@ impl Build {
             upload_count: sealed_round.summary.upload_count,
             rule,
             rounds_per_epoch: learning.rounds_per_epoch,
-            checks_every_row: parameters.is_every_row_checked(),
+            checks_every_row,
             has_unchecked_uploads,
             reversal_hash: manifest.reversal_parts.get(&index).copied().filter(|_| !replacement.contains_key(&index)),
             replacement: replacement.get(&index).copied(),

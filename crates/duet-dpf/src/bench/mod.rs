@@ -34,12 +34,13 @@ const PARTIES: [Party; 2] = [Party::Leader, Party::Helper];
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// The first pass of a round, which includes both checks. 6.5% of the rows have 16 bits, 0.1% have 32, and the others
-    /// have 8. One row in 64 is checked publicly, beside the secret sample. Every pass has batches of `batch_size` keys.
+    /// have 8. Every row is checked in all lanes. Every pass has batches of `batch_size` keys.
     pub update_ns_per_row: f64,
     /// The same without a range check, as under an app's own rule.
     pub update_unchecked_ns_per_row: f64,
-    /// The same, with every row checked in all lanes.
-    pub update_all_checked_ns_per_row: f64,
+    /// The same with `checks_every_row = false`: one row in 64 is checked publicly, beside the secret sample. The passes at
+    /// one width have this check too.
+    pub update_sampled_ns_per_row: f64,
     /// The first pass, with every row at 4 bits, which most rows have under the ranking rule.
     pub update_4_bit_ns_per_row: f64,
     /// The first pass, with every row at 8 bits.
@@ -95,22 +96,23 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         let layout = Arc::new(evaluator.create_layout((0..row_count as usize).map(choose_width).collect()));
         measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout, checked_rows))
     };
-    let update_ns_per_row = measure_pass(&choose_typical_width, checked_rows)?;
-    let update_all_checked_ns_per_row = measure_pass(&choose_typical_width, Some(&CheckedRows::All))?;
+    let update_sampled_ns_per_row = measure_pass(&choose_typical_width, checked_rows)?;
+    let update_ns_per_row = measure_pass(&choose_typical_width, Some(&CheckedRows::All))?;
     let update_unchecked_ns_per_row = measure_pass(&choose_typical_width, None)?;
     let update_4_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits4), checked_rows)?;
     let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8), checked_rows)?;
     let update_16_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits16), checked_rows)?;
     let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32), checked_rows)?;
     let sparse_pass_ns_per_row = measure_pass(&choose_sparse_width, checked_rows)?;
-    let verify_ns_per_row = measure_median(&mut benchmarks, |benchmark| benchmark.measure_checks(checked_rows))?;
+    let verify_ns_per_row =
+        measure_median(&mut benchmarks, |benchmark| benchmark.measure_checks(Some(&CheckedRows::All)))?;
     let fetch_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_fetches)?;
     let aes_block_ns =
         find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());
     Ok(Report {
         update_ns_per_row,
         update_unchecked_ns_per_row,
-        update_all_checked_ns_per_row,
+        update_sampled_ns_per_row,
         update_4_bit_ns_per_row,
         update_8_bit_ns_per_row,
         update_16_bit_ns_per_row,

@@ -161,6 +161,9 @@ impl Execution<'_> {
             summary.extension_v4.first_upload_epoch = summary.counters.epoch;
             summary.extension_v4.unchecked_end = batch_end();
         }
+        if summary.rules < Rules::V5 && rules >= Rules::V5 {
+            summary.extension_v5.full_check_version = self.chain.get_full_check_version();
+        }
         summary.rules = summary.rules.max(rules);
     }
 

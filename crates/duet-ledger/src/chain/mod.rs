@@ -3,6 +3,7 @@
 mod abandonment;
 mod catalog;
 mod changes;
+mod checked_rows;
 mod checkpoint;
 mod execution;
 mod expiry;

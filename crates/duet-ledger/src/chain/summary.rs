@@ -79,7 +79,10 @@ pub(super) struct ExtensionV4 {
 
 /// What [`Rules::V5`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(super) struct ExtensionV5 {}
+pub(super) struct ExtensionV5 {
+    /// See [`Chain::get_full_check_version`](super::Chain::get_full_check_version).
+    pub(super) full_check_version: Version,
+}
 
 /// The first version that was published in one hour of the ledger's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -19,13 +19,14 @@ use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
 pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState, CatalogState);
+pub type ExtensionV5 = (Version,);
 type CatalogState = (u64, Option<(Round, CatalogUpdate)>, Vec<AgreedCatalogUpdate>, Vec<(u64, u32)>);
 type LossState = (BTreeMap<Version, Vec<Loss>>, FileSet, Version, BTreeMap<u32, (u64, Digest)>, [u64; 3]);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
 /// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointFields<T = (ExtensionV3, ExtensionV4)> {
+pub struct CheckpointFields<T = (ExtensionV3, ExtensionV4, ExtensionV5)> {
     pub head: Option<CosignedHeader>,
     pub rules: Rules,
     pub counters: (u64, Round, u32, Version, Digest),

@@ -5,6 +5,7 @@ mod acked_blocks;
 mod catalog;
 mod chain;
 mod changes;
+mod checked_rows;
 mod checkpoint;
 mod cosigning;
 mod decoding;

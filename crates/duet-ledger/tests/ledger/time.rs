@@ -8,7 +8,7 @@ use duet_ledger::{
 };
 use duet_protocol::{Domain, decode, encode, hash_value};
 
-use crate::checkpoint::{CheckpointFields, ExtensionV3, ExtensionV4};
+use crate::checkpoint::{CheckpointFields, ExtensionV3, ExtensionV4, ExtensionV5};
 use crate::fixture::{LedgerPair, PARTIES};
 
 pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
@@ -20,7 +20,8 @@ pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
     let checkpoint = match rules {
         Rules::V1 | Rules::V2 => sign_later_checkpoint::<()>(pair, epoch_count),
         Rules::V3 => sign_later_checkpoint::<ExtensionV3>(pair, epoch_count),
-        Rules::V4 | Rules::V5 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4)>(pair, epoch_count),
+        Rules::V4 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4)>(pair, epoch_count),
+        Rules::V5 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4, ExtensionV5)>(pair, epoch_count),
     };
     for ledger in [&mut pair.leader, &mut pair.helper] {
         ledger.apply(Command::Adopt(Box::new(checkpoint.clone()))).unwrap();

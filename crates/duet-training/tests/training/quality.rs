@@ -6,6 +6,7 @@ use duet_model::{
     ACTIVITY_LANE, CHANCE_HIT_RATE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_FULLY_CHECKED_ROWS, QualityTrend,
     QualityWindow, Rule,
 };
+use duet_protocol::ParameterOptions;
 use duet_training::{PlaintextBackend, Plan, PlanOptions, measure_ranking};
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
@@ -48,11 +49,13 @@ fn the_hit_rate_rises_with_ndcg_and_drops_when_rows_are_damaged() {
 }
 
 #[test]
-fn in_a_large_catalog_a_round_counts_only_if_the_range_check_bounds_its_reports() {
+fn with_a_sampled_check_a_round_counts_only_if_the_range_check_bounds_its_reports() {
     let mut dataset = generate_likes(2_000);
     dataset.track_ids.resize(MAX_FULLY_CHECKED_ROWS as usize + 1_000, String::new());
     let plan = &create_plan(dataset, 100);
-    let (mut backend, quality_row) = (PlaintextBackend::new(plan), plan.get_quality_row().unwrap());
+    let options = ParameterOptions { checks_every_row: Some(false), ..ParameterOptions::default() };
+    let (mut backend, quality_row) =
+        (PlaintextBackend::new(plan).with_options(options), plan.get_quality_row().unwrap());
     // An upload of an earlier round can be from version 0, which has no public checked rows.
     for round in 0..17 {
         backend.run_rounds(round..round + 1);

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// The training rule: ranking, built_in or app_supplied
     #[arg(long, default_value = "ranking", value_parser = parse_rule)]
     rule: Rule,
+    /// The parameter of that name. Without the check of every row, one modified client can cancel honest contributions
+    #[arg(long, value_name = "BOOL")]
+    checks_every_row: Option<bool>,
     /// The refreshes of recommendations by each listener on a day [default: 1 under the ranking rule, which alone has them]
     #[arg(long, value_name = "COUNT", value_parser = parse_non_negative)]
     refreshes: Option<f64>,
@@ -70,6 +73,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     ensure!(arguments.peak_ratio >= 1.0, "--peak-ratio {} is below the mean, which is 1", arguments.peak_ratio);
     let mut parameters = Parameters::new(arguments.rows, arguments.round_size, arguments.round_size);
     parameters.learning.rule = arguments.rule;
+    parameters.options.checks_every_row = arguments.checks_every_row;
     parameters.set_default_sections();
     parameters.validate()?;
     ensure!(
@@ -114,8 +118,8 @@ fn print_plan(inputs: &Inputs, plan: &Plan) {
     println!("  ranges         {}", plan.range_count);
     println!("  coordinators   {} with {} cores each", plan.coordinator_count, plan.coordinator_core_count);
     println!("Each worker");
-    println!("  memory         at least {:.1} GiB", plan.worker_memory_bytes as f64 / GIB);
-    println!("  disk           {:.1} GB", plan.worker_disk_bytes as f64 / 1e9);
+    println!("  memory         at least {:.1} GiB", (10.0 * plan.worker_memory_bytes as f64 / GIB).ceil() / 10.0);
+    println!("  disk           {:.1} GB", (plan.worker_disk_bytes as f64 / 1e8).ceil() / 10.0);
     println!("  network        {} Mbit/s each way at the peak", plan.worker_bits_per_second.div_ceil(1_000_000));
     println!("Traffic");
     println!(

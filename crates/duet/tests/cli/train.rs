@@ -120,43 +120,22 @@ async fn an_injected_update_is_rejected_in_the_differential_privacy_mode() {
     }
 }
 
-/// Injects a faulty row in `round` of 2, in a catalog that is too large for a check of every row. Checks that the model files
-/// of a cluster and of plaintext training are equal and lack that change. Returns the cluster's report.
-async fn inject_unchecked_row(round: u64) -> Value {
+#[tokio::test]
+async fn a_faulty_row_is_rejected_in_an_unpopular_track_of_a_large_catalog() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();
     let lines = (0..=MAX_FULLY_CHECKED_ROWS).map(|track| format!("u{},t{track},{}\n", track % 20, track % 3 + 1));
     fs::write(directory.join("train.csv"), String::from_iter(lines)).unwrap();
+    fs::write(directory.join("test.dat"), "u1::t0::1\n").unwrap();
+    train_model(directory, "clean", "--epochs 2 --plaintext").await;
+    let expected_rows = read_rows(&directory.join("clean/model.npy")).unwrap();
     let row = [vec![1 << 30; 65], vec![1, 1, 0]].concat();
-    // Each mode has its own secret sample, which can have any row.
-    for track in (0..20).map(|index| 3 * index) {
-        fs::write(directory.join("test.dat"), format!("u{}::t{track}::1\n", (track + 1) % 20)).unwrap();
-        let update = json!({"round": round, "rows": {format!("t{track}"): row}});
-        let results = train_with_injection(directory, "--epochs 2", update).await;
-        if results.iter().all(|(report, _)| report["rejected_upload_count"] == 0) {
-            let [(report, private_rows), (_, plaintext_rows)] = results;
-            assert!(private_rows.as_flattened().iter().all(|lane| lane.unsigned_abs() < 1 << 20));
-            assert!(private_rows == plaintext_rows, "the models differ");
-            return report;
+    for round in [0, 1] {
+        let update = json!({"round": round, "rows": {format!("t{}", 3 * round): row}});
+        for (report, rows) in train_with_injection(directory, "--epochs 2", update).await {
+            assert!(report["rejected_upload_count"] == 1 && rows == expected_rows, "{report}");
         }
     }
-    panic!("the range check has covered each of 20 rows");
-}
-
-#[tokio::test]
-async fn an_injected_update_is_reversed_alike_in_a_cluster_and_in_plaintext() {
-    let report = inject_unchecked_row(0).await;
-    let [faulty_rmse, reversed_rmse] = [1, 2].map(|version| report["learning_curve"][version]["test_rmse"].as_f64());
-    assert!(reversed_rmse.unwrap() < faulty_rmse.unwrap(), "{report}");
-}
-
-#[tokio::test]
-async fn the_model_files_omit_a_change_that_fails_in_the_last_round() {
-    let report = inject_unchecked_row(1).await;
-    assert!(
-        report["test_rmse"].as_f64().unwrap() < report["learning_curve"][2]["test_rmse"].as_f64().unwrap(),
-        "{report}"
-    );
 }
 
 #[tokio::test]

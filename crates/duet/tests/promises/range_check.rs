@@ -43,6 +43,12 @@ fn use_roles(options: &mut LocalOptions) {
     (options.workers_per_operator, options.min_workers_for_roles) = (4, 4);
 }
 
+/// Checks only the public rows and the secret sample of a large catalog.
+fn use_sampled_check(options: &mut LocalOptions) {
+    (options.parameters.catalog_rows, options.parameters.options.checks_every_row) =
+        (MAX_FULLY_CHECKED_ROWS + 1, Some(false));
+}
+
 /// Returns a row that every built-in rule can send, but for its activity lane in the differential-privacy mode.
 fn create_honest_row() -> Row {
     let mut row = [0; LANE_COUNT];
@@ -206,7 +212,7 @@ async fn a_forgery_is_rejected_with_roles_and_under_the_ranking_rule() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_differential_privacy_mode_checks_every_row_of_a_large_catalog() {
     let cluster = start_cluster(|options| {
-        options.parameters.catalog_rows = MAX_FULLY_CHECKED_ROWS + 1;
+        use_sampled_check(options);
         options.parameters.learning.noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 100 });
         options.parameters.learning.unit = 64;
     })
@@ -221,12 +227,20 @@ async fn the_differential_privacy_mode_checks_every_row_of_a_large_catalog() {
     assert_eq!(cluster.send_upload(&honest).await, Round(0));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_row_of_a_large_catalog_is_checked_by_default() {
+    let cluster = start_cluster(|options| options.parameters.catalog_rows = MAX_FULLY_CHECKED_ROWS + 1).await;
+    let forgeries = (20_000..20_008).map(|index| forge_lane(index, 0, 1 << 20)).collect();
+    assert_forgeries_are_rejected(&cluster, 0, forgeries).await;
+    complete_round(&cluster, 0, &[]).await;
+}
+
 /// The secret sample alone would almost never catch all forgeries.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_catalog_checks_the_popular_rows_of_older_base_versions_after_a_restart() {
     let cluster = start_cluster(|options| {
         use_roles(options);
-        options.parameters.catalog_rows = MAX_FULLY_CHECKED_ROWS + 1;
+        use_sampled_check(options);
     })
     .await;
     assert_forgeries_are_rejected(&cluster, 0, vec![forge_lane(20_000, ACTIVITY_LANE, 100)]).await;
@@ -245,7 +259,7 @@ async fn a_large_catalog_checks_the_popular_rows_of_older_base_versions_after_a_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_operators_can_agree_to_check_every_row() {
-    let cluster = start_cluster(|options| options.parameters.catalog_rows = MAX_FULLY_CHECKED_ROWS + 1).await;
+    let cluster = start_cluster(use_sampled_check).await;
     let acked = seal_rows(&cluster, &cluster.create_device(), 0, create_honest_rows()).await;
     cluster.send_upload(&acked).await;
     complete_round(&cluster, 0, &[&acked]).await;
@@ -300,7 +314,7 @@ async fn a_memory_error_in_a_payload_rejects_nobody() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_helper_worker_repeats_the_same_message_after_a_restart_and_a_publication() {
-    let cluster = start_cluster(|options| options.parameters.catalog_rows = MAX_FULLY_CHECKED_ROWS + 1).await;
+    let cluster = start_cluster(use_sampled_check).await;
     complete_round(&cluster, 0, &[]).await;
     let upload = seal_rows(&cluster, &cluster.create_device(), 1, create_honest_rows()).await;
     let client = cluster.nodes.get_rpc_client(Party::Leader, Role::Worker).unwrap();

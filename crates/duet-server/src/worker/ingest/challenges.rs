@@ -13,7 +13,7 @@ use duet_control::RangeId;
 use duet_control::aggregation::UploadSet;
 use duet_dpf::{Challenge, Evaluator, KeyTerms, PartialCheck, RangeChallenge};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{MutableParameters, Request, Round, Version, WorkerSecrets};
+use duet_protocol::{Parameters, Request, Round, Version, WorkerSecrets};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::OnceCell;
@@ -212,17 +212,18 @@ impl Ingest {
         {
             return Err(create_unknown_version_failure(version));
         }
-        let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&status.parameters)));
-        cell.get_or_try_init(|| self.derive_range_challenge(version, status.parameters, deadline)).await.cloned()
+        let mut parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
+        parameters.resolve_checked_rows(version, status.full_check_version);
+        let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&parameters)));
+        cell.get_or_try_init(|| self.derive_range_challenge(version, parameters, deadline)).await.cloned()
     }
 
     async fn derive_range_challenge(
         self: &Arc<Self>,
         version: Version,
-        parameters: MutableParameters,
+        parameters: Parameters,
         deadline: Instant,
     ) -> Result<Arc<RangeChallenge>, Failure> {
-        let parameters = self.identity.deployment.get_parameters().apply_changes(Some(parameters));
         let public_rows = if parameters.get_range_limits().is_none() || parameters.is_every_row_checked() {
             Vec::new()
         } else {
