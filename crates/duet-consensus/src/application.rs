@@ -23,11 +23,22 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Captures the state. No command is applied meanwhile, so this must be cheap; serialization happens afterwards.
     fn take_snapshot(&self) -> Self::Snapshot;
 
+    /// Returns a task that makes durable what the application derives from commands and keeps outside its snapshots.
+    ///
+    /// It runs before the snapshot of the current state is stored, after which those commands are never applied again. Later
+    /// commands are applied meanwhile. An error stops the replica.
+    fn prepare_compaction(&self) -> SyncTask {
+        Box::new(|| Ok(()))
+    }
+
     /// Replaces the whole state. When a new group supersedes the replica's group, `snapshot` is the initial state.
     fn restore_snapshot(&mut self, snapshot: Self::Snapshot) -> anyhow::Result<()>;
 }
 
-/// Appends a captured snapshot to a buffer.
+/// The result of [`StateMachine::prepare_compaction`]. It may block.
+pub type SyncTask = Box<dyn FnOnce() -> anyhow::Result<()> + Send>;
+
+/// Runs a captured snapshot's [`SyncTask`], and appends the snapshot to a buffer.
 pub(crate) type SnapshotWriter = Box<dyn FnOnce(&mut Vec<u8>) -> io::Result<()> + Send>;
 
 /// A [`StateMachine`] behind its lock, with serialized commands and snapshots.
@@ -44,8 +55,12 @@ impl<S: StateMachine> Application for RwLock<S> {
     }
 
     fn take_snapshot(&self) -> SnapshotWriter {
-        let snapshot = self.read().take_snapshot();
-        Box::new(move |buffer| snapshot.serialize(buffer))
+        let state = self.read();
+        let (snapshot, sync) = (state.take_snapshot(), state.prepare_compaction());
+        Box::new(move |buffer| {
+            sync().map_err(|error| io::Error::other(format!("{error:#}")))?;
+            snapshot.serialize(buffer)
+        })
     }
 
     fn restore_snapshot(&self, snapshot: &[u8]) -> anyhow::Result<()> {

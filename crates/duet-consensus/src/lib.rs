@@ -31,7 +31,7 @@ mod storage;
 mod supervisor;
 mod types;
 
-pub use application::StateMachine;
+pub use application::{StateMachine, SyncTask};
 pub use blocking::{run_storage_inline, spawn_blocking};
 pub use directory::{initialize_group, recreate_group};
 pub use inspection::{StoredState, has_store, is_initialized, read_stored_state};

@@ -15,7 +15,6 @@ use tokio::{sync::watch, time::sleep};
 use crate::{
     Options, ReplicaStatus, StateMachine,
     addresses::AddressTable,
-    application::Application,
     blocking::spawn_blocking,
     directory::DataDirectory,
     member::Member,
@@ -107,9 +106,8 @@ impl<S: StateMachine> Replica<S> {
             primary_term: watch::Sender::new(None),
         });
 
+        let initial_state = borsh::to_vec(&initial.take_snapshot())?;
         let state = Arc::new(RwLock::new(initial));
-        let mut initial_state = Vec::new();
-        state.take_snapshot()(&mut initial_state)?;
         let stop_request = watch::Sender::new(false);
         let supervisor = Supervisor {
             node: node.clone(),

@@ -39,6 +39,8 @@ pub struct Fitness {
     pub stall_ms: u32,
     /// The time that a write to its log takes.
     pub write_latency_ms: u32,
+    /// Whether it is loading or copying its listings, without which it can serve no session.
+    pub lacks_listings: bool,
 }
 
 /// What a worker states about itself in a check-in.
@@ -66,6 +68,8 @@ pub enum Impairment {
     WorkersUnreachable,
     #[error("has no link to any node")]
     Isolated,
+    #[error("is still loading or copying its listings")]
+    IncompleteListings,
 }
 
 /// The decision to give up the leadership.
@@ -119,6 +123,7 @@ pub struct Leadership {
     peer_operator_time: Option<Duration>,
     /// When any node was last heard.
     contact_time: Duration,
+    lacks_listings: bool,
     /// Each coordinator's latest fitness, this one's included, and when it was recorded.
     coordinators: BTreeMap<String, (Duration, Fitness)>,
     /// Since when this primary has had the same cause for a handover.
@@ -138,6 +143,7 @@ impl Leadership {
             peer_time: None,
             peer_operator_time: None,
             contact_time: Duration::ZERO,
+            lacks_listings: false,
             coordinators: BTreeMap::new(),
             cause_since: None,
         }
@@ -170,6 +176,11 @@ impl Leadership {
         self.contact_time = now;
     }
 
+    /// Sets [`Fitness::lacks_listings`] from the next tick on.
+    pub fn set_lacks_listings(&mut self, lacks_listings: bool) {
+        self.lacks_listings = lacks_listings;
+    }
+
     /// Updates this coordinator's fitness. Call it every [`Timing::tick_interval`](crate::Timing::tick_interval).
     pub fn handle_tick(&mut self, now: Duration, stall_ms: u32, write_latency: Duration, is_eligible: bool) {
         let window_start = now.saturating_sub(TIMING.fitness_window);
@@ -188,6 +199,7 @@ impl Leadership {
             reaches_peer_operator: self.peer_operator_time > Some(window_start),
             stall_ms,
             write_latency_ms: write_latency.as_millis().try_into().unwrap_or(u32::MAX),
+            lacks_listings: self.lacks_listings,
         };
         self.coordinators.insert(self.address.clone(), (now, fitness));
     }
@@ -262,6 +274,10 @@ impl Leadership {
             (
                 Impairment::WorkersUnreachable,
                 has_other(&|other| rank_workers(other, MIN_WORKER_SHARE) > rank_workers(fitness, 1.0)),
+            ),
+            (
+                Impairment::IncompleteListings,
+                fitness.lacks_listings && has_other(&|other| other.is_eligible && !other.lacks_listings),
             ),
         ];
         checks.into_iter().filter_map(|(impairment, applies)| applies.then_some(impairment)).collect()

@@ -29,6 +29,7 @@ struct Faults {
     write_latency: Duration,
     stall_ms: u32,
     is_isolated: bool,
+    lacks_listings: bool,
 }
 
 /// Arrays are indexed by party and then by coordinator. Coordinator 0 of each party is the first primary.
@@ -85,6 +86,7 @@ impl World {
                 view.handle_fitness(now, other.to_string(), fitnesses[other]);
             }
         }
+        view.set_lacks_listings(faults.lacks_listings);
         view.handle_tick(now, faults.stall_ms, faults.write_latency, true);
         let handover = view.poll_handover(now, self.primaries[party] == index)?;
         let successor = handover.successor.map(|address| address.parse().unwrap());
@@ -96,13 +98,14 @@ impl World {
 const LONG_STALL_MS: u32 = 3000;
 const SLOW_DISK: Duration = Duration::from_secs(5);
 
-fn list_faults() -> [(Faults, Impairment); 4] {
+fn list_faults() -> [(Faults, Impairment); 5] {
     let healthy = Faults::default();
     [
         (Faults { unreachable_worker_count: 2, ..healthy }, Impairment::WorkersUnreachable),
         (Faults { write_latency: SLOW_DISK, ..healthy }, Impairment::SlowDisk),
         (Faults { stall_ms: LONG_STALL_MS, ..healthy }, Impairment::Starved),
         (Faults { is_isolated: true, ..healthy }, Impairment::Isolated),
+        (Faults { lacks_listings: true, ..healthy }, Impairment::IncompleteListings),
     ]
 }
 

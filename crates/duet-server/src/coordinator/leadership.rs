@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::listings::Listings;
 use crate::api::{CheckIn, CheckInWithHelper, GetFitness};
 use crate::check_in::{Clock, read_system_clock};
 use crate::stall::StallMonitor;
@@ -73,10 +74,10 @@ impl<S: StateMachine> LeadershipMonitor<S> {
             .route(move |request| std::future::ready(Ok(for_leader.handle_leader_check_in(request))))
     }
 
-    pub(super) async fn run(&self, stall_monitor: &StallMonitor) -> Result<()> {
+    pub(super) async fn run(&self, stall_monitor: &StallMonitor, listings: &Listings) -> Result<()> {
         let siblings = join_all(self.sibling_addresses.iter().map(|address| self.poll_sibling(address)));
         let helpers = join_all(self.helper_addresses.iter().map(|address| self.check_in_with_helper(address)));
-        tokio::join!(self.run_ticks(stall_monitor), self.run_clock(), siblings, helpers);
+        tokio::join!(self.run_ticks(stall_monitor, listings), self.run_clock(), siblings, helpers);
         Ok(())
     }
 
@@ -122,11 +123,13 @@ impl<S: StateMachine> LeadershipMonitor<S> {
         self.is_primary()
     }
 
-    async fn run_ticks(&self, stall_monitor: &StallMonitor) {
+    async fn run_ticks(&self, stall_monitor: &StallMonitor, listings: &Listings) {
         loop {
             let is_eligible = matches!(self.replica.get_status().role, ReplicaRole::Primary | ReplicaRole::Follower);
+            let lacks_listings = !listings.is_complete();
             let handover = {
                 let (mut leadership, now) = (self.leadership.lock(), self.start_time.elapsed());
+                leadership.set_lacks_listings(lacks_listings);
                 leadership.handle_tick(
                     now,
                     stall_monitor.get_stall_ms(),

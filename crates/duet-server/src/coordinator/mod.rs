@@ -47,7 +47,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use approvals::ApprovalCopy;
 pub use audited_head::write_audited_head;
-use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine};
+use duet_consensus::{COMPACTION_THRESHOLD_BYTES, Replica, StateMachine, SyncTask};
 use duet_control::{DeviceLimiter, EpochMeter};
 use duet_ledger::{Chain, Ledger, LedgerError, LedgerSnapshot, LogEntry, Policy};
 use duet_protocol::{Deployment, OperatorSecret, Party};
@@ -169,8 +169,9 @@ impl Coordinator {
             error = self.replica.wait_for_failure() => Err(error),
             result = self.run_terms() => result,
             result = self.run_origin_update() => result,
-            result = Box::pin(self.listings.run(&self.client, self.list_other_coordinators())) => result,
-            result = self.leadership.run(stall_monitor) => result,
+            result = self.listings.run_saves() => result,
+            never = Box::pin(self.run_listing_repair()) => match never {},
+            result = self.leadership.run(stall_monitor, &self.listings) => result,
             never = self.run_device_count_recovery() => match never {},
             result = self.update_monitor(monitor) => result,
         }
@@ -193,7 +194,7 @@ impl Coordinator {
             .merge(self.create_device_count_router())
             .merge(self.approval_copy.create_router())
             .merge(proxy::create_router(&self.client))
-            .merge(self.listings.create_router())
+            .merge(self.create_listing_router())
             .merge(self.route_ungated(PrimaryState::handle_get_upload_status))
             .merge(self.route_ungated(PrimaryState::handle_get_last_listing))
             .merge(self.route_ungated(PrimaryState::handle_register))
@@ -298,11 +299,6 @@ impl Coordinator {
         }
     }
 
-    fn list_other_coordinators(&self) -> Vec<String> {
-        let addresses = self.deployment.get_profile(self.party).coordinators.iter();
-        addresses.filter(|address| **address != self.leadership.address).cloned().collect()
-    }
-
     fn read_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
         self.replica.read(|ledger| read(&ledger.ledger))
     }
@@ -347,9 +343,14 @@ impl StateMachine for ReplicatedLedger {
         self.ledger.take_snapshot()
     }
 
+    fn prepare_compaction(&self) -> SyncTask {
+        let listings = self.listings.clone();
+        Box::new(move || listings.sync_file())
+    }
+
     fn restore_snapshot(&mut self, snapshot: LedgerSnapshot) -> Result<()> {
         self.ledger.restore_snapshot(snapshot)?;
-        self.listings.observe_snapshot(self.ledger.get_chain());
+        self.listings.observe_chain(self.ledger.get_chain());
         *self.device_limiter.get_mut() = DeviceLimiter::new(self.ledger.get_chain());
         Ok(())
     }

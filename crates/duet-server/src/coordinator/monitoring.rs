@@ -16,7 +16,7 @@ impl Coordinator {
     pub(super) async fn update_monitor(&self, monitor: &Monitor) -> Result<()> {
         let metrics = CoordinatorMetrics::new(monitor);
         loop {
-            monitor.set_ready(self.replica.get_status().is_ready());
+            monitor.set_ready(self.replica.get_status().is_ready() && self.listings.is_complete());
             self.record_sealed_rounds();
             metrics.observed_rounds_per_epoch.set(self.epoch_meter.lock().get_estimate().unwrap_or_default());
             let today = Day::from_unix_time(self.leadership.clock.get_unix_time());

@@ -128,29 +128,49 @@ async fn a_rater_counts_once_after_a_restored_backup_and_a_reinstall() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_coordinator_copies_the_listings_that_its_log_lacks() {
+async fn a_rater_counts_once_after_each_operator_has_lost_all_its_coordinators() {
+    let cluster = start_cluster(1).await;
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [1; 3]);
+    for party in PARTIES {
+        cluster.lose_disks(party, &[NodeRole::Coordinator]);
+        publish_other_rounds(&cluster, 1).await;
+    }
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [1; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_that_no_log_has_outlasts_the_replacement_of_each_disk_in_turn() {
     let cluster = start_cluster(1).await;
     let coordinator = cluster.nodes.list_nodes().iter().find(|node| node.id.role == NodeRole::Coordinator).unwrap();
-    let read_listings = |directory: &std::path::Path| {
-        let bytes = std::fs::read(directory.join("listings-v1"))?;
-        anyhow::ensure!(!bytes.is_empty(), "the file is empty");
-        Ok(bytes)
-    };
     run_sessions(&cluster, &mut open_phone(&cluster, &MemoryStorage::default()), &RATINGS, 1).await;
-    let listings = wait_until_ok(async || read_listings(&coordinator.data_directory)).await;
+    let read_key = async || {
+        let bytes = std::fs::read(coordinator.data_directory.join("listings-v2"))?;
+        let record = bytes.chunks_exact(28).find(|record| record[20..24] == 1_u32.to_le_bytes());
+        record.map(|record| record[..8].to_vec()).ok_or_else(|| anyhow::anyhow!("the file has no listing"))
+    };
+    let fields = [wait_until_ok(read_key).await, [0, 1].map(u32::to_le_bytes).concat()].concat();
+    let v1_record = [&fields, &duet_protocol::hash_bytes(&fields).0[..4]].concat();
 
-    // No log of this second cluster has the listing, and one coordinator of each operator gets it in its file.
-    let other_cluster = start_cluster(3).await;
-    other_cluster.nodes.stop_all().unwrap();
-    let coordinators = || other_cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator);
+    // The tables of this second cluster are those of release 0.5.0, and only one of each operator has the listing.
+    let cluster = start_cluster(3).await;
+    cluster.nodes.stop_all().unwrap();
+    let coordinators = || cluster.nodes.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator);
+    coordinators().for_each(|node| std::fs::remove_file(node.data_directory.join("listings-v2")).unwrap());
     for party in PARTIES {
         let node = coordinators().find(|node| node.id.party == party).unwrap();
-        std::fs::write(node.data_directory.join("listings-v1"), &listings).unwrap();
+        std::fs::write(node.data_directory.join("listings-v1"), &v1_record).unwrap();
     }
-    other_cluster.start_nodes().await;
+    cluster.start_nodes().await;
     for node in coordinators() {
-        assert_eq!(wait_until_ok(async || read_listings(&node.data_directory)).await, listings, "{}", node.id);
+        cluster.nodes.terminate(node.id).unwrap();
+        std::fs::remove_dir_all(&node.data_directory).unwrap();
+        cluster.nodes.start(node.id).unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+        let bytes = std::fs::read(node.data_directory.join("listings-v2")).unwrap();
+        assert!(bytes.chunks_exact(28).any(|record| record[..8] == fields[..8]), "{} lacks the listing", node.id);
     }
-    let mut phone = open_phone(&other_cluster, &MemoryStorage::default());
-    assert_eq!(run_sessions(&other_cluster, &mut phone, &RATINGS, 1).await, [0; 3]);
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [0; 3]);
 }

@@ -1,150 +1,121 @@
 //! Remembers the last listed upload of every device for good, so that a phone can learn that it has lost its history.
 //!
 //! The table is too large for the ledger's snapshots. Each coordinator derives its own from the blocks that it applies, and
-//! merges the others' after it may have skipped blocks.
+//! syncs it before a snapshot replaces them. A table knows which rounds it covers, and answers only while those include
+//! every published round. Otherwise [`repair`] completes it. `journal/durable-listings.md` has the reasons.
 
 mod file;
+mod observer;
+mod record;
+mod repair;
 mod table;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use duet_consensus::spawn_blocking;
-use duet_control::TIMING;
-use duet_ledger::{Batch, Chain};
+use duet_ledger::Chain;
 use duet_protocol::{DeviceId, LastListing, Round};
-use duet_transport::{Client, Router, Side};
-use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::file::ListingFile;
+use self::observer::ChainObserver;
 use self::table::ListingTable;
-use crate::api::ReadListings;
+use crate::api::Listing;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// The wait after a failed write, or a failed call to another coordinator.
+/// The wait after a failed write.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// Locks are taken in the order of the fields.
 pub(super) struct Listings {
     directory: PathBuf,
-    /// Set once the file is loaded, which must not delay the ledger.
+    /// Empty until it is loaded, which must not delay the ledger. Only blocking tasks lock it.
+    file: Mutex<Option<ListingFile>>,
     table: OnceLock<Mutex<ListingTable>>,
-    queue: Mutex<BatchQueue>,
-    /// Changes when the ledger has skipped blocks.
-    gap_signal: watch::Sender<()>,
-}
-
-#[derive(Default)]
-struct BatchQueue {
-    /// The batches that the table lacks, in the order of the ledger.
-    batches: Vec<(Round, Arc<Batch>)>,
-    /// For each unpublished round, the number of batches seen and the last of them.
-    cursors: BTreeMap<Round, (usize, Arc<Batch>)>,
+    observer: Mutex<ChainObserver>,
+    /// Whether the table has a gap that no other coordinator of this operator can fill.
+    needs_peer: AtomicBool,
 }
 
 impl Listings {
     pub(super) fn new(directory: PathBuf) -> Arc<Self> {
-        Arc::new(Self {
-            directory,
-            table: OnceLock::new(),
-            queue: Mutex::default(),
-            gap_signal: watch::Sender::new(()),
-        })
+        let (file, table, observer, needs_peer) = Default::default();
+        Arc::new(Self { directory, file, table, observer, needs_peer })
     }
 
-    /// Takes the new batches of `chain`. Call it after every command, because a publication removes its round's batches.
+    /// Call it after every command and snapshot.
     pub(super) fn observe_chain(&self, chain: &Chain) {
-        let BatchQueue { batches: queued_batches, cursors } = &mut *self.queue.lock();
-        cursors.retain(|round, _| chain.get_batches().contains_key(round));
-        for (&round, batches) in chain.get_batches() {
-            // An adoption can replace the batches that were seen.
-            let cursor = cursors.get(&round).filter(|(count, last)| batches.get(count - 1) == Some(last));
-            let start = cursor.map_or(0, |(count, _)| *count);
-            queued_batches.extend(batches[start..].iter().map(|batch| (round, batch.clone())));
-            cursors.extend(batches.last().map(|last| (round, (batches.len(), last.clone()))));
-        }
+        self.observer.lock().observe_chain(chain);
     }
 
-    /// Does the same as [`Self::observe_chain`] for a chain from a snapshot.
-    pub(super) fn observe_snapshot(&self, chain: &Chain) {
-        self.observe_chain(chain);
-        self.gap_signal.send_replace(());
+    /// Returns the last listing of `device` in the observed chain. It fails unless the table is complete.
+    pub(super) fn find_listing(&self, device: DeviceId) -> Result<Option<Listing>> {
+        let (table, gap) = self.lock_table()?;
+        ensure!(gap.is_none(), "this coordinator is still copying its listings");
+        Ok(table.get_listing(device))
     }
 
     pub(super) fn get_listing(&self, device: DeviceId) -> Result<Option<LastListing>> {
-        Ok(self.lock_table()?.get_listing(device))
+        Ok(self.find_listing(device)?.map(|listing| listing.last))
     }
 
-    pub(super) fn create_router(self: &Arc<Self>) -> Router {
+    pub(super) fn is_complete(&self) -> bool {
+        self.lock_table().is_ok_and(|(_, gap)| gap.is_none())
+    }
+
+    /// Makes everything that has been observed or copied durable. It blocks.
+    pub(super) fn sync_file(&self) -> Result<()> {
+        self.use_file(|file, table| file.save_changes(table, true))
+    }
+
+    /// Loads the file, and keeps it current. It ends only if the file cannot be read.
+    pub(super) async fn run_saves(self: &Arc<Self>) -> Result<()> {
         let listings = self.clone();
-        Router::new().route(move |ReadListings { start_key }| {
-            let page = listings.lock_table().map(|table| table.read_page(start_key));
-            std::future::ready(page.map(|(records, next_key)| (records.into(), next_key)))
-        })
-    }
-
-    /// Loads the file, keeps it current, and merges the tables of the coordinators at `addresses`. It ends only if the file cannot
-    /// be read.
-    pub(super) async fn run(self: &Arc<Self>, client: &Client, addresses: Vec<String>) -> Result<()> {
-        let directory = self.directory.clone();
-        let result = spawn_blocking(move || ListingFile::open(&directory)).await?;
-        let (file, table) =
-            result.with_context(|| format!("cannot read the listings in {}", self.directory.display()))?;
-        self.table.get_or_init(|| Mutex::new(table));
-        let copies = join_all(addresses.iter().map(|address| self.run_copies(client, address)));
-        tokio::join!(self.run_saves(file), copies).0
-    }
-
-    async fn run_saves(self: &Arc<Self>, mut file: ListingFile) -> Result<()> {
+        spawn_blocking(move || listings.use_file(|_, _| Ok(()))).await??;
         loop {
             sleep(SAVE_INTERVAL).await;
             let listings = self.clone();
-            let result;
-            (file, result) = spawn_blocking(move || {
-                drop(listings.lock_table());
-                let result = listings.table.get().map_or(Ok(()), |table| file.save_changes(table));
-                (file, result)
-            })
-            .await?;
-            if let Err(error) = result {
-                tracing::warn!(%error, directory = %self.directory.display(), "cannot save the listings");
+            let save = move || {
+                listings
+                    .use_file(|file, table| file.save_changes(table, false).and_then(|()| file.compact_records(table)))
+            };
+            if let Err(error) = spawn_blocking(save).await? {
+                tracing::warn!(error = format!("{error:#}"), "cannot save the listings");
                 sleep(RETRY_DELAY).await;
             }
         }
     }
 
-    /// Merges the table of the coordinator at `address`, now and after each gap.
-    async fn run_copies(&self, client: &Client, address: &str) {
-        let (mut gap_signal, mut start_key) = (self.gap_signal.subscribe(), 0);
-        loop {
-            let page = client.call(Side::Own, address, ReadListings { start_key }, TIMING.query_timeout).await;
-            let merge_page = |(records, next_key): (duet_io::Payload, _)| {
-                self.lock_table().ok()?.merge_records(&records);
-                Some(next_key)
-            };
-            match page.ok().and_then(merge_page) {
-                None => sleep(RETRY_DELAY).await,
-                Some(Some(next_key)) => start_key = next_key,
-                Some(None) => {
-                    start_key = 0;
-                    let _ = gap_signal.changed().await;
-                }
+    /// Loads the file if necessary, and calls `write` with it and the current table. It blocks.
+    fn use_file(
+        &self,
+        write: impl FnOnce(&mut ListingFile, &Mutex<ListingTable>) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let (mut slot, directory) = (self.file.lock(), self.directory.display());
+        let file = match &mut *slot {
+            Some(file) => file,
+            None => {
+                let (file, table) = ListingFile::open(&self.directory)
+                    .with_context(|| format!("cannot read the listings in {directory}"))?;
+                tracing::info!(device_count = table.count_devices(), "loaded the listings");
+                self.table.get_or_init(|| Mutex::new(table));
+                slot.insert(file)
             }
-        }
+        };
+        let table = MutexGuard::mutex(&self.lock_table()?.0);
+        write(file, table).with_context(|| format!("cannot write the listings in {directory}"))
     }
 
-    /// Returns the table with every batch that has been observed.
-    fn lock_table(&self) -> Result<MutexGuard<'_, ListingTable>> {
+    /// Returns the table with everything that has been observed, and its gap. See [`ChainObserver::update_table`].
+    fn lock_table(&self) -> Result<(MutexGuard<'_, ListingTable>, Option<Range<Round>>)> {
         let mut table = self.table.get().context("this coordinator is still loading its listings")?.lock();
-        let batches = std::mem::take(&mut self.queue.lock().batches);
-        for (round, batch) in batches {
-            batch.uploads.iter().for_each(|(_, device)| table.record_listing(*device, round));
-        }
-        Ok(table)
+        let gap = self.observer.lock().update_table(&mut table);
+        Ok((table, gap))
     }
 }

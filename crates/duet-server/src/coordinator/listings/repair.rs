@@ -1,0 +1,216 @@
+//! Completes a table that has a gap: from another coordinator, or else from the other operator.
+//!
+//! Only a primary asks the other operator, and only a primary continues without listings that neither has. Its followers then
+//! copy its table. An operator that supplies listings could invent some, so it is asked only for rounds that are lost here.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use duet_consensus::spawn_blocking;
+use duet_control::TIMING;
+use duet_ledger::Chain;
+use duet_protocol::{Round, Version};
+use duet_transport::{Router, RpcError, Side};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::Listings;
+use super::table::ALL_ROUNDS;
+use crate::api::{GetListingCoverage, ListingCoverage, ListingPage, ReadListingPage, ReadPeerListingPage};
+use crate::coordinator::Coordinator;
+use crate::coordinator::term::PrimaryState;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait after a failed copy.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A page has 0.9 MB.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a primary with a gap, for which sessions wait, waits for a coordinator that does not answer.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for one that loads its table, whose disk may hang.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What has been done about the current gap.
+#[derive(Default)]
+struct RepairState {
+    /// When this coordinator, as the primary, found that no other covers the gap.
+    search_time: Option<Instant>,
+    /// The coordinators whose tables have been merged since then.
+    merged_addresses: Vec<String>,
+}
+
+impl Coordinator {
+    pub(in crate::coordinator) fn create_listing_router(self: &Arc<Self>) -> Router {
+        let [for_coverage, for_pages] = [(); 2].map(|()| self.listings.clone());
+        Router::new()
+            .route(move |GetListingCoverage {}| {
+                ready(Ok(for_coverage.lock_table().ok().map(|(table, _)| table.get_coverage())))
+            })
+            .route(move |ReadListingPage { rounds, start_bucket }| {
+                ready(for_pages.lock_table().map(|(table, _)| table.read_page(&rounds, start_bucket)))
+            })
+            .merge(self.route(PrimaryState::handle_read_peer_listing_page))
+    }
+
+    pub(in crate::coordinator) async fn run_listing_repair(&self) -> Infallible {
+        let mut state = RepairState::default();
+        loop {
+            let gap = self.listings.lock_table().ok().and_then(|(table, gap)| Some((table.get_coverage(), gap?)));
+            match gap {
+                Some((coverage, gap)) => {
+                    if let Err(error) = self.fill_gap(coverage, gap, &mut state).await {
+                        tracing::warn!(error = format!("{error:#}"), "cannot complete the listings");
+                        sleep(RETRY_DELAY).await;
+                    }
+                }
+                None => {
+                    state = RepairState::default();
+                    self.listings.needs_peer.store(false, Ordering::Relaxed);
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Extends the table's `coverage` into `gap`, unless it must wait for another coordinator.
+    async fn fill_gap(&self, coverage: ListingCoverage, gap: Range<Round>, state: &mut RepairState) -> Result<()> {
+        let indices = 0..self.deployment.get_profile(self.party).coordinators.len();
+        let addresses = Vec::from_iter(indices.filter_map(|index| self.replica.find_peer_address(index)));
+        let get_coverage =
+            |address| self.client.call(Side::Own, address, GetListingCoverage {}, TIMING.check_in_timeout);
+        let replies = join_all(addresses.iter().map(String::as_str).map(get_coverage)).await;
+        let sources =
+            replies.iter().zip(&addresses).filter_map(|(reply, address)| Some(((*reply.as_ref().ok()?)?, address)));
+        if let Some((source_coverage @ ListingCoverage::Before(end), address)) = sources.clone().max()
+            && source_coverage > coverage
+        {
+            self.copy_own_listings(address, gap.start, source_coverage).await?;
+            tracing::info!(source = address, "copied the listings");
+            return self.listings.commit_coverage(end).await;
+        }
+
+        if self.term.borrow().is_none() {
+            state.search_time = None;
+            return Ok(());
+        }
+        let search_duration = state.search_time.get_or_insert_with(Instant::now).elapsed();
+        let is_awaited = |reply: &Result<Option<ListingCoverage>, RpcError>| match reply {
+            Ok(coverage) => coverage.is_none() && search_duration < LOAD_TIMEOUT,
+            Err(_) => search_duration < UNREACHABLE_TIMEOUT,
+        };
+        if replies.iter().any(is_awaited) {
+            return Ok(());
+        }
+        // A damaged table, or one of release 0.5.0, has listings beyond its coverage.
+        for (source_coverage, address) in sources {
+            if !state.merged_addresses.contains(address) {
+                self.copy_own_listings(address, gap.start, source_coverage).await?;
+                state.merged_addresses.push(address.clone());
+            }
+        }
+        if self.lacks_listings(&gap).await? {
+            self.copy_peer_listings(&gap).await?;
+        }
+        *state = RepairState::default();
+        self.listings.commit_coverage(gap.end).await
+    }
+
+    /// Merges the listings from `first_round` on of the coordinator at `address`, whose table must keep its `coverage`.
+    async fn copy_own_listings(&self, address: &str, first_round: Round, coverage: ListingCoverage) -> Result<()> {
+        let rounds = first_round..ALL_ROUNDS.end;
+        let read_page = |start_bucket| {
+            let request = ReadListingPage { rounds: rounds.clone(), start_bucket };
+            async move {
+                let page = self.client.call(Side::Own, address, request, PAGE_TIMEOUT).await?;
+                ensure!(page.coverage >= coverage, "the coordinator at {address} has lost listings during their copy");
+                Ok(page)
+            }
+        };
+        self.listings.merge_pages(&rounds, read_page).await.map(drop)
+    }
+
+    async fn copy_peer_listings(&self, gap: &Range<Round>) -> Result<()> {
+        self.listings.needs_peer.store(true, Ordering::Relaxed);
+        let read_page = |start_bucket| {
+            let request = ReadPeerListingPage { rounds: gap.clone(), start_bucket };
+            async move { Ok(self.peer.call_with_retry(request, PAGE_TIMEOUT).await?) }
+        };
+        let (start_round, end_round) = (gap.start.0, gap.end.0);
+        if self.listings.merge_pages(gap, read_page).await? >= ListingCoverage::Before(gap.end) {
+            tracing::warn!(start_round, end_round, "copied lost listings from the other operator");
+        } else {
+            tracing::warn!(start_round, end_round, "neither operator has all listings; continuing with those of both");
+        }
+        Ok(())
+    }
+
+    /// Returns whether listings in `gap` are lost. The tables of release 0.5.0 state no coverage, so their gap is real only if
+    /// they count fewer uploads than the ledger does.
+    async fn lacks_listings(&self, gap: &Range<Round>) -> Result<bool> {
+        let legacy_rounds = self.listings.observer.lock().get_legacy_rounds();
+        if gap.is_empty() || gap.end > legacy_rounds.end {
+            return Ok(!gap.is_empty());
+        }
+        let expected_count = self.read_chain(|chain| count_listed_uploads(chain, legacy_rounds.start));
+        let listings = self.listings.clone();
+        spawn_blocking(move || Ok(listings.lock_table()?.0.count_uploads() < expected_count)).await?
+    }
+}
+
+impl PrimaryState {
+    async fn handle_read_peer_listing_page(self: Arc<Self>, request: ReadPeerListingPage) -> Result<ListingPage> {
+        let listings = &self.coordinator.listings;
+        let (table, gap) = listings.lock_table()?;
+        ensure!(gap.is_none() || listings.needs_peer.load(Ordering::Relaxed), "it is still copying its own listings");
+        Ok(table.read_page(&request.rounds, request.start_bucket))
+    }
+}
+
+impl Listings {
+    /// Merges and syncs every page of a table's listings in `rounds`. Returns the lowest coverage that a page states.
+    async fn merge_pages<F: Future<Output = Result<ListingPage>>>(
+        self: &Arc<Self>,
+        rounds: &Range<Round>,
+        read_page: impl Fn(u16) -> F,
+    ) -> Result<ListingCoverage> {
+        let (mut start_bucket, mut min_coverage) = (Some(0), ListingCoverage::Before(ALL_ROUNDS.end));
+        while let Some(bucket) = start_bucket {
+            let ListingPage { records, next_bucket, coverage } = read_page(bucket).await?;
+            ensure!(next_bucket.is_none_or(|next| next > bucket), "the page at bucket {bucket} ends before its start");
+            let (listings, rounds) = (self.clone(), rounds.clone());
+            if !records.is_empty() {
+                // Once the table is complete, its source may be erased. One sync of all pages would delay those of the Raft log.
+                spawn_blocking(move || {
+                    listings.lock_table()?.0.merge_records(&records, &rounds)?;
+                    listings.sync_file()
+                })
+                .await??;
+            }
+            (start_bucket, min_coverage) = (next_bucket, min_coverage.min(coverage));
+        }
+        Ok(min_coverage)
+    }
+
+    /// Records durably that the table has every listing before `end` that still exists.
+    async fn commit_coverage(self: &Arc<Self>, end: Round) -> Result<()> {
+        let listings = self.clone();
+        spawn_blocking(move || {
+            listings.lock_table()?.0.extend_coverage(end);
+            listings.sync_file()
+        })
+        .await?
+    }
+}
+
+/// Returns the number of uploads from `first_round` on in the retained records and the unpublished rounds of `chain`.
+fn count_listed_uploads(chain: &Chain, first_round: Round) -> u64 {
+    let versions = first_round.get_output_version().0..chain.get_next_version().0;
+    let records = versions.filter_map(|version| chain.get_version(Version(version)));
+    let unpublished_counts = chain.get_batches().values().flatten().map(|batch| batch.uploads.len() as u64);
+    records.map(|signed| u64::from(signed.record.list.upload_count)).chain(unpublished_counts).sum()
+}
