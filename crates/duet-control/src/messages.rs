@@ -271,6 +271,8 @@ pub struct BaseShard {
     pub upload_count: u32,
     /// The training rule in force, which decides the guard's bounds.
     pub rule: Rule,
+    /// The rule of the next version. If it is not `rule`, the round has no uploads and converts the rows.
+    pub next_rule: Rule,
     /// The `rounds_per_epoch` in force.
     pub rounds_per_epoch: u32,
     /// Whether every row of every upload in the round was checked.

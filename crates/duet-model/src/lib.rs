@@ -6,6 +6,7 @@
 //! The operators run the [`Guard`] on each round's sums.
 
 mod calibration;
+mod conversion;
 mod cover;
 mod device_counts;
 mod differential_privacy;
@@ -36,6 +37,7 @@ mod settings_encoding;
 mod status;
 mod training;
 
+pub use conversion::RuleConversion;
 pub use cover::select_cover_rows;
 pub use device_counts::{DeviceCounts, DeviceLimits};
 pub use differential_privacy::NoiseSettings;

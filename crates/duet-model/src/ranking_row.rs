@@ -6,7 +6,9 @@
 use crate::differential_privacy::DECODED_BIAS_NOISE;
 use crate::linear::Vector;
 use crate::mark::awaits_reversal;
-use crate::row::{ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_RATER_COUNT, Row, SATURATION};
+use crate::row::{
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MAX_RATER_COUNT, Row, SATURATION, count_local_raters,
+};
 use crate::seed::MAX_SEED_PRIOR;
 use crate::settings::Settings;
 use crate::status::TrackStatus;
@@ -94,10 +96,25 @@ impl RankedTrack {
 
     /// Returns the embedding sums of an imported track that has `rater_count` raters and the direction of `embedding`.
     pub fn encode_direction(settings: &Settings, embedding: &Vector, rater_count: u32) -> [i32; DIMENSION] {
-        let norm = compute_imported_norm(settings, rater_count);
-        let scale = norm / sum_squares(embedding).sqrt().max(f64::MIN_POSITIVE.sqrt());
-        embedding.map(|value| (scale * f64::from(value)).round() as i32)
+        scale_to_norm(embedding, compute_imported_norm(settings, rater_count))
     }
+
+    /// Gives `row` the direction of `embedding`, with the weight of its raters or of `prior`, whichever is higher.
+    ///
+    /// Phones tell a frequent row by the activity lane, so that keeps the raters of this deployment. It also stands for the
+    /// noise in the sums, which therefore get that energy too.
+    pub fn write_direction(settings: &Settings, embedding: &Vector, prior: u32, row: &mut Row) {
+        let rater_count = row[COUNT_LANE].max(0).cast_unsigned().max(prior).min(MAX_RATER_COUNT);
+        let (norm, activity) = (compute_imported_norm(settings, rater_count), count_local_raters(row));
+        let norm = (norm * norm + DIMENSION as f64 * f64::from(activity)).sqrt();
+        row[..DIMENSION].copy_from_slice(&scale_to_norm(embedding, norm));
+        row[ACTIVITY_LANE] = activity.cast_signed();
+    }
+}
+
+fn scale_to_norm(embedding: &Vector, norm: f64) -> [i32; DIMENSION] {
+    let scale = norm / sum_squares(embedding).sqrt().max(f64::MIN_POSITIVE.sqrt());
+    embedding.map(|value| (scale * f64::from(value)).round() as i32)
 }
 
 /// Returns the norm of the sums of an imported track that has `rater_count` raters.

@@ -74,6 +74,35 @@ impl TrackStatus {
         row
     }
 
+    /// Returns the status that an import has written into the spare lane of an exact row, so that the hash of version 0 covers
+    /// it. Any other value of that lane stands for [`Self::Active`].
+    pub fn from_imported_row(row: &Row) -> Self {
+        let statuses = [Self::Seeded, Self::Removed, Self::SeededAndRemoved];
+        statuses.into_iter().find(|&status| row[MARK_LANE] == (status as i32) << STATUS_SHIFT).unwrap_or_default()
+    }
+
+    /// Makes this the result of [`Self::from_imported_row`]. Only a [`RowAssignment`] makes a row unassigned.
+    pub fn write_to_imported_row(self, row: &mut Row) {
+        let status = if self == Self::Unassigned { Self::Active } else { self };
+        if Self::from_imported_row(row) != status {
+            row[MARK_LANE] = (status as i32) << STATUS_SHIFT;
+        }
+    }
+
+    /// Returns whether the row's sums include a seed.
+    pub fn is_seeded(self) -> bool {
+        matches!(self, Self::Seeded | Self::SeededAndRemoved)
+    }
+
+    /// Returns the status of the same track without a seed.
+    pub fn remove_seed(self) -> Self {
+        match self {
+            Self::Seeded => Self::Active,
+            Self::SeededAndRemoved => Self::Removed,
+            _ => self,
+        }
+    }
+
     /// Returns whether the row has a track that can be recommended.
     pub fn is_available(self) -> bool {
         matches!(self, Self::Active | Self::Seeded)
@@ -86,7 +115,7 @@ impl TrackStatus {
 
     /// Returns the status after a removal.
     pub fn add_removal(self) -> Self {
-        if matches!(self, Self::Seeded | Self::SeededAndRemoved) { Self::SeededAndRemoved } else { Self::Removed }
+        if self.is_seeded() { Self::SeededAndRemoved } else { Self::Removed }
     }
 
     /// Returns the status of the row `row_index` in a version that has `assignment`.

@@ -16,6 +16,8 @@ const LATE_VERSION: u64 = 1_000;
 
 struct Phone {
     settings: Settings,
+    /// The rule with which the deployment started, if it is not that of `settings`.
+    first_rule: Option<Rule>,
     min_round_size: u32,
     quality_row: Option<u32>,
     skips_padding: bool,
@@ -29,6 +31,7 @@ impl Phone {
     fn new(seed: u64, rating_count: u32) -> Self {
         Self {
             settings: Settings { rule: Rule::Ranking, ..Settings::default() },
+            first_rule: None,
             min_round_size: 4_000,
             quality_row: None,
             skips_padding: true,
@@ -39,8 +42,9 @@ impl Phone {
     }
 
     fn run_session(&mut self, version: u64, rows: &[Row], gram: Option<&Gram>) -> Vec<(u32, Row)> {
+        let first_settings = Settings { rule: self.first_rule.unwrap_or(self.settings.rule), ..self.settings.clone() };
         let mut selection =
-            select_rows(&self.settings, &self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
+            select_rows(&first_settings, &self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
         selection.add_quality_row(self.quality_row, &mut self.rng);
         let indices = selection.list_row_indices();
         assert!(indices.len() <= MAX_RATING_COUNT && BTreeSet::from_iter(&indices).len() == indices.len());
@@ -369,6 +373,21 @@ fn a_quarter_of_the_reports_are_flipped() {
         };
         assert!(expected.contains(&(0..1_000).filter(is_hit).count()));
     }
+}
+
+/// A phone selects one cover candidate in its first session after a switch from the rating rule.
+#[test]
+fn a_report_with_one_negative_has_the_same_chance_rate() {
+    let is_hit = |&seed: &u64| {
+        let (mut phone, mut rows) =
+            (Phone { quality_row: Some(QUALITY_ROW), ..Phone::new(seed, 2) }, vec![[0; _]; 2_000]);
+        generate_initial_rows(&phone.settings, seed, 0, &mut rows);
+        phone.first_rule = Some(Rule::BuiltIn);
+        take_report(&mut phone.run_session(LATE_VERSION, &rows, None)).unwrap()
+    };
+    // A quarter are flipped, so a rate of 1/9 gives 306 in 1,000, and one of 1/2 gives 500.
+    let hit_count = (0..1_000).filter(is_hit).count();
+    assert!((260..350).contains(&hit_count), "hit_count={hit_count}");
 }
 
 #[test]

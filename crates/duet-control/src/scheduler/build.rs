@@ -70,6 +70,9 @@ impl Build {
         // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
         let is_legacy = self.version.get_source_round().is_some_and(|round| chain.holds_legacy_uploads(round));
         let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
+        let change_round = chain.get_scheduled_change().and_then(|change| change.round);
+        let next_rule =
+            if change_round == self.version.get_source_round() { chain.get_parameters().learning.rule } else { rule };
         let has_unchecked_uploads =
             self.version.get_source_round().is_some_and(|round| chain.holds_unchecked_uploads(round));
         let checks_every_row = self.version.get_source_round().is_some_and(|round| chain.is_round_fully_checked(round));
@@ -85,6 +88,7 @@ impl Build {
             list_hash: sealed_round.summary.hash,
             upload_count: sealed_round.summary.upload_count,
             rule,
+            next_rule,
             rounds_per_epoch: learning.rounds_per_epoch,
             checks_every_row,
             has_unchecked_uploads,

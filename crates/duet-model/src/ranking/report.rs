@@ -62,5 +62,7 @@ fn measure_hit(settings: &Settings, input: &SessionInput, unsent_indices: &[usiz
     let score = compute_score(held_out_index.map_or(&PADDING_ROW, |index| &input.rated_rows[index]));
     let negatives = negatives.chain(iter::repeat((&PADDING_ROW, false))).take(MAX_NEGATIVE_COUNT);
     let better_count = negatives.filter(|&(row, is_negative)| (compute_score(row) >= score) & is_negative).count();
-    (usable_indices.len() >= 2 && !candidates.is_empty()).then_some(better_count == 0)
+    // Against fewer negatives a hit is likelier, so only as many count as keep chance at `CHANCE_HIT_RATE`.
+    let is_counted = rng.random_range(0..=MAX_NEGATIVE_COUNT) <= candidates.len();
+    (usable_indices.len() >= 2 && !candidates.is_empty()).then_some(better_count == 0 && is_counted)
 }

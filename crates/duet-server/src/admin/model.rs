@@ -6,14 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use duet_dpf::{ROW_BYTES, Row};
 use duet_ledger::{BlobId, Manifest};
-use duet_model::TrackStatus;
+use duet_model::{Settings, TrackStatus};
 use duet_protocol::{Digest, Geometry, Parameters, UpdateOrigin, Version, VersionRecord, hash_bytes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
 use super::{Admin, CALL_TIMEOUT, TRANSFER_CONCURRENCY};
 use crate::api::GetLedgerStatus;
-use crate::serving_shard::split_serving_shard;
+use crate::serving_shard::{derive_status, split_serving_shard};
 
 /// The most bytes of shards that are held or in transit, unless two shards are larger.
 const MAX_TRANSFER_BYTES: usize = 128 << 20;
@@ -36,6 +36,11 @@ impl ModelReader {
     /// Returns the version's geometry.
     pub fn get_geometry(&self) -> Geometry {
         self.record.get_geometry(&self.admin.deployment)
+    }
+
+    /// Returns the settings under which the version's rows decode.
+    pub fn get_settings(&self) -> Settings {
+        self.admin.deployment.get_first_parameters().apply_changes(self.record.changes.parameters).learning
     }
 
     /// Returns a reader of the same version without the changes that the guard has marked in it.
@@ -69,18 +74,35 @@ impl ModelReader {
         Ok(rows)
     }
 
-    /// Returns the removed rows among `indices`. Only the latest two versions have the files for that.
-    pub(super) async fn list_removed_rows(&self, indices: Range<u32>) -> Result<Vec<u32>> {
-        let (geometry, mut removed_rows) = (self.get_geometry(), Vec::new());
+    /// Returns the statuses of the rows at `indices`. Only the latest two versions keep the serving shards that hold them.
+    pub async fn read_statuses(&self, indices: Range<u32>) -> Result<Vec<TrackStatus>> {
+        let (geometry, mut statuses) = (self.get_geometry(), Vec::new());
         for shard_index in geometry.find_shards(indices.clone()) {
-            let id = self.manifest.list_serving_shards(self.record.version).nth(shard_index as usize);
-            let bytes = self.admin.download_blob(id.context("the version has no serving shards")?).await?;
-            let range = geometry.get_shard_rows(shard_index);
-            let (rows, _) = split_serving_shard(&bytes, range.len())?;
-            let removed = range.zip(rows).filter(|(_, row)| TrackStatus::decode(row.get_status()).is_removed());
-            removed_rows.extend(removed.map(|(index, _)| index).filter(|index| indices.contains(index)));
+            let shard = geometry.get_shard_rows(shard_index).zip(self.read_shard_statuses(shard_index).await?);
+            statuses.extend(shard.filter(|(index, _)| indices.contains(index)).map(|(_, status)| status));
         }
-        Ok(removed_rows)
+        statuses.resize(indices.len(), TrackStatus::Unassigned);
+        Ok(statuses)
+    }
+
+    async fn read_shard_statuses(&self, index: u32) -> Result<Vec<TrackStatus>> {
+        let (version, range) = (self.record.version, self.get_geometry().get_shard_rows(index));
+        let Some(id) = self.manifest.list_serving_shards(version).nth(index as usize) else {
+            let assignment = self.admin.deployment.get_first_parameters().get_first_assignment();
+            let rows = range.zip(self.read_shard(index).await?);
+            return Ok(rows
+                .map(|(index, row)| derive_status(version, &row).update_assignment(index, assignment))
+                .collect());
+        };
+        let bytes = self.admin.download_blob(id).await?;
+        let (rows, _) = split_serving_shard(&bytes, range.len())?;
+        Ok(rows.iter().map(|row| TrackStatus::decode(row.get_status())).collect())
+    }
+
+    /// Returns the removed rows among `indices`. See [`Self::read_statuses`].
+    pub(super) async fn list_removed_rows(&self, indices: Range<u32>) -> Result<Vec<u32>> {
+        let statuses = indices.clone().zip(self.read_statuses(indices).await?);
+        Ok(statuses.filter(|(_, status)| status.is_removed()).map(|(index, _)| index).collect())
     }
 
     /// Returns the rows of each shard in order.
@@ -148,6 +170,21 @@ impl Admin {
     pub async fn open_model(&self, version: Version) -> Result<ModelReader> {
         let (record, manifest) = self.get_model(version).await?;
         Ok(ModelReader { admin: self.clone(), record: Arc::new(record), manifest, is_corrected: false })
+    }
+
+    /// Returns the statuses of the rows at `indices` in the latest version.
+    pub async fn download_statuses(&self, indices: Range<u32>) -> Result<Vec<TrackStatus>> {
+        let find_latest = async || {
+            anyhow::Ok(self.list_retained_models().await?.pop().context("no version is published yet")?.version)
+        };
+        let mut version = find_latest().await?;
+        loop {
+            let result = async { self.open_model(version).await?.read_statuses(indices.clone()).await }.await;
+            // Under load the version's serving shards can be deleted during the read.
+            if result.is_ok() || std::mem::replace(&mut version, find_latest().await?) == version {
+                return result;
+            }
+        }
     }
 
     /// Returns all rows of [`Admin::open_model`].

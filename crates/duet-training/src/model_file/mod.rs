@@ -10,8 +10,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use duet_model::{
-    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT,
-    RankedTrack, Row, Rule, SATURATION, Seed, Settings, Track, dot, generate_initial_rows,
+    ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, MARK_LANE, MAX_COMPONENT, MAX_RATER_COUNT, MAX_UNIT,
+    RankedTrack, Row, Rule, RuleConversion, SATURATION, Seed, Settings, Track, TrackStatus, dot, generate_initial_rows,
 };
 use npyz::WriterBuilder;
 use rayon::prelude::*;
@@ -24,7 +24,12 @@ const EMBEDDINGS: &str = "embeddings";
 const BIASES: &str = "biases";
 const RATER_COUNTS: &str = "rater_counts";
 const ROWS: &str = "rows";
+const STATUSES: &str = "statuses";
 const ASSIGNED_ROWS: &str = "assigned_rows";
+const ADDED_ROW_END: &str = "added_row_end";
+const VERSION: &str = "model_version";
+const RULE: &str = "rule";
+const UNIT: &str = "unit";
 const DEPLOYMENT_ID: &str = "deployment_id";
 const _: () = assert!(cfg!(target_endian = "little"), "safetensors data is cast to native numbers");
 /// The rows of a file that are converted at once.
@@ -114,6 +119,25 @@ impl<'a> Importer<'a> {
         self.file.get_row_count()
     }
 
+    /// See [`EmbeddingFile::get_assigned_row_count`].
+    pub fn get_assigned_row_count(&self) -> Option<u32> {
+        self.file.get_assigned_row_count()
+    }
+
+    /// Like [`Self::compute_rows`], for a deployment that takes over the file's catalog. Each row holds its status, for
+    /// [`TrackStatus::from_imported_row`].
+    pub fn compute_rows_with_statuses(&self, indices: Range<u32>) -> Result<Vec<Row>> {
+        let mut rows = self.compute_rows(indices.clone())?;
+        let [start, end] = [indices.start, indices.end].map(|index| self.get_row_count().min(index as usize));
+        let statuses = self.file.read_statuses(start..end).with_context(|| describe_failure(self.path))?;
+        // Only the ranking rule reads a prior from a seeded row. Under another, training would ignore its imported sums.
+        let keeps_seeds = self.settings.rule == Rule::Ranking;
+        for (row, status) in rows.iter_mut().zip(statuses) {
+            if keeps_seeds { status } else { status.remove_seed() }.write_to_imported_row(row);
+        }
+        Ok(rows)
+    }
+
     /// Returns the rows at `indices`.
     pub fn compute_rows(&self, indices: Range<u32>) -> Result<Vec<Row>> {
         let (settings, mut rows) = (self.settings, vec![[0; LANE_COUNT]; indices.len()]);
@@ -140,17 +164,26 @@ fn sum_squares(embedding: &[f32]) -> f64 {
 }
 
 /// An open `.npy` file with one matrix, or a `.safetensors` file with one matrix or with `embeddings` and optional
-/// `biases`, `rater_counts` and `rows`. Its shapes are validated at once, and its values when they are read.
+/// `biases`, `rater_counts`, `rows` and `statuses`. Its shapes are validated at once, and its values when they are read.
 pub struct EmbeddingFile {
     embeddings: Tensor,
     biases: Option<Tensor>,
     rater_counts: Option<Tensor>,
     /// The rows from which the other tensors were exported.
     rows: Option<Tensor>,
+    statuses: Option<Tensor>,
+    /// The rule under which `rows` decode. Exports of 0.5.0 name none.
+    rule: Option<Rule>,
+    /// The unit of `rows`.
+    unit: Option<u32>,
     /// The deployment that exported the file.
     deployment_id: Option<String>,
+    /// See [`ExportOrigin::version`].
+    version: Option<u64>,
     /// See [`ExportOrigin::assigned_row_count`].
     assigned_row_count: Option<u32>,
+    /// See [`ExportOrigin::added_row_end`].
+    added_row_end: Option<u32>,
     /// If it is set, rater counts are in proportion to the embeddings' squared norms, which factorization makes grow with
     /// popularity. Under the ranking rule, a count is both a track's popularity and the weight that keeps noise from erasing
     /// its direction.
@@ -165,6 +198,7 @@ struct Chunk {
     biases: Option<Vec<f32>>,
     rater_counts: Option<Vec<f32>>,
     rows: Option<Vec<i32>>,
+    statuses: Vec<TrackStatus>,
 }
 
 impl EmbeddingFile {
@@ -182,7 +216,9 @@ impl EmbeddingFile {
                     file.embeddings.shape
                 );
             };
-            for (name, tensor) in [(BIASES, &file.biases), (RATER_COUNTS, &file.rater_counts)] {
+            for (name, tensor) in
+                [(BIASES, &file.biases), (RATER_COUNTS, &file.rater_counts), (STATUSES, &file.statuses)]
+            {
                 let length = tensor.as_ref().map_or(row_count, |tensor| tensor.shape.iter().product());
                 ensure!(length == row_count, "{name} has {length} values, but {row_count} were expected");
             }
@@ -209,6 +245,16 @@ impl EmbeddingFile {
         self.assigned_row_count
     }
 
+    /// Returns [`ExportOrigin::added_row_end`], if the file has it and is an export of the deployment `deployment_id`.
+    pub fn get_added_row_end(&self, deployment_id: &str) -> Option<u32> {
+        self.added_row_end.filter(|_| self.deployment_id.as_deref() == Some(deployment_id))
+    }
+
+    /// Returns the exported version, if the file names it and is an export of the deployment `deployment_id`.
+    pub fn get_version(&self, deployment_id: &str) -> Option<u64> {
+        self.version.filter(|_| self.deployment_id.as_deref() == Some(deployment_id))
+    }
+
     /// Returns whether the file has every field of a [`Track`].
     pub fn is_complete(&self) -> bool {
         self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()
@@ -229,13 +275,24 @@ impl EmbeddingFile {
         rows: &mut [Row],
     ) -> Result<()> {
         let is_own_export = deployment_id.is_some() && deployment_id == self.deployment_id.as_deref();
+        let is_foreign = self.rows.is_some() && !is_own_export;
         // Phones derive a row's rate from this lane, so it must count only this deployment's contributions.
-        let clears_activity = settings.rule == Rule::BuiltIn && self.rows.is_some() && !is_own_export;
+        let clears_activity = settings.rule == Rule::BuiltIn && is_foreign;
+        let conversion = self.create_conversion(settings);
         let write_chunk = |(chunk_index, rows): (usize, &mut [Row])| {
             let start = first_row as usize + chunk_index * CHUNK_ROW_COUNT;
             let chunk = self.read_chunk(start..start + rows.len())?;
             for (index, row) in rows.iter_mut().enumerate() {
-                chunk.write_row(settings, index, row)?;
+                match conversion
+                    .as_ref()
+                    .and_then(|conversion| chunk.convert_row(conversion, settings, index, is_foreign))
+                {
+                    Some(converted) => *row = converted,
+                    None => chunk.write_row(settings, index, is_foreign, row)?,
+                }
+                if is_foreign {
+                    TrackStatus::Active.write_to_imported_row(row);
+                }
                 row[ACTIVITY_LANE] = if clears_activity { 0 } else { row[ACTIVITY_LANE] };
             }
             anyhow::Ok(())
@@ -276,10 +333,33 @@ impl EmbeddingFile {
             biases: None,
             rater_counts: None,
             rows: None,
+            statuses: None,
+            rule: None,
+            unit: None,
             deployment_id: None,
+            version: None,
             assigned_row_count: None,
+            added_row_end: None,
             mean_square: None,
         }
+    }
+
+    /// Returns the conversion of the exact rows to `settings`, if they have another rule or may have one.
+    fn create_conversion(&self, settings: &Settings) -> Option<RuleConversion> {
+        let other_rule = if settings.rule == Rule::Ranking { Rule::BuiltIn } else { Rule::Ranking };
+        let (rule, unit) = (self.rule.unwrap_or(other_rule), self.unit.unwrap_or(settings.unit));
+        RuleConversion::new(&Settings { rule, unit, ..settings.clone() }, settings)
+    }
+
+    /// Returns the statuses of `rows`. In a file without any, every row is active.
+    fn read_statuses(&self, rows: Range<usize>) -> Result<Vec<TrackStatus>> {
+        let Some(tensor) = &self.statuses else { return Ok(vec![TrackStatus::Active; rows.len()]) };
+        let decode = |(index, code): (usize, f32)| {
+            let status = TrackStatus::decode(code as u8);
+            ensure!(f32::from(status as u8) == code, "{STATUSES} has the value {code} in row {index}, expected 0 to 4");
+            Ok(status)
+        };
+        rows.clone().zip(tensor.read_floats(STATUSES, rows, 1)?).map(decode).collect()
     }
 
     /// The sum is sequential, so that both operators round it alike.
@@ -306,13 +386,37 @@ impl EmbeddingFile {
         let rater_counts =
             read_column(RATER_COUNTS, &self.rater_counts).transpose()?.or(self.mean_square.map(estimate_counts));
         let lanes = self.rows.as_ref().map(|tensor| tensor.read_values(&rows, LANE_COUNT, i32::from_le_bytes));
-        Ok(Chunk { first_row: rows.start, width, embeddings, biases, rater_counts, rows: lanes.transpose()? })
+        let (first_row, statuses) = (rows.start, self.read_statuses(rows)?);
+        Ok(Chunk { first_row, width, embeddings, biases, rater_counts, rows: lanes.transpose()?, statuses })
     }
 }
 
 impl Chunk {
-    /// A float has fewer bits than a lane, so a lane that already decodes to the file's value is kept.
-    fn write_row(&self, settings: &Settings, offset: usize, row: &mut Row) -> Result<()> {
+    /// Returns the converted exact row, if the file's values are unedited: that row decodes to them under the source's rule, and
+    /// not under `settings`.
+    fn convert_row(
+        &self,
+        conversion: &RuleConversion,
+        settings: &Settings,
+        offset: usize,
+        is_foreign: bool,
+    ) -> Option<Row> {
+        let mut row: Row = self.rows.as_ref()?.as_chunks().0[offset];
+        let (bias, count) = (self.biases.as_ref()?[offset], self.rater_counts.as_ref()?[offset]);
+        let has_values = |settings| {
+            let values = decode_sums(settings, &row);
+            values[..DIMENSION] == self.embeddings[offset * self.width..][..self.width] && values[BIAS_LANE] == bias
+        };
+        if count != row[COUNT_LANE] as f32 || !has_values(conversion.get_source()) || has_values(settings) {
+            return None;
+        }
+        row[ACTIVITY_LANE] = if is_foreign { 0 } else { row[ACTIVITY_LANE] };
+        Some(conversion.convert_row(&row, self.statuses[offset]))
+    }
+
+    /// A float has fewer bits than a lane, so a lane that already decodes to the file's value is kept. If the exact rows are
+    /// those of another deployment, `is_foreign` is set.
+    fn write_row(&self, settings: &Settings, offset: usize, is_foreign: bool, row: &mut Row) -> Result<()> {
         let (index, width) = (self.first_row + offset, self.width);
         let mut values = decode_sums(settings, row);
         if settings.rule == Rule::Ranking {
@@ -333,10 +437,8 @@ impl Chunk {
         }
         let [embedding @ .., _] = values;
         if settings.rule == Rule::Ranking && embedding != decode_sums(settings, row)[..DIMENSION] {
-            let sums = RankedTrack::encode_direction(settings, &embedding, row[COUNT_LANE].max(0).cast_unsigned());
-            row[..DIMENSION].copy_from_slice(&sums);
-            // This lane measures the noise in the sums, and an imported direction has none.
-            row[ACTIVITY_LANE] = 0;
+            row[ACTIVITY_LANE] = if is_foreign { 0 } else { row[ACTIVITY_LANE] };
+            RankedTrack::write_direction(settings, &embedding, 0, row);
         }
         for (lane, divisor) in list_divisors(settings, row) {
             let value = values[lane];
@@ -396,7 +498,8 @@ fn open_safetensors(path: &Path) -> Result<EmbeddingFile> {
     };
     let embeddings = (tensors.remove(embeddings_name))
         .with_context(|| format!("no tensor is named {EMBEDDINGS:?}; the file has {names:?}"))?;
-    let [biases, rater_counts, rows] = [BIASES, RATER_COUNTS, ROWS].map(|name| tensors.remove(name));
+    let [biases, rater_counts, rows, statuses] =
+        [BIASES, RATER_COUNTS, ROWS, STATUSES].map(|name| tensors.remove(name));
     if let Some(name) = tensors.keys().next() {
         bail!("the tensor {name:?} is unknown; name it {BIASES:?} or {RATER_COUNTS:?}, or remove it");
     }
@@ -405,16 +508,22 @@ fn open_safetensors(path: &Path) -> Result<EmbeddingFile> {
         "the tensor {ROWS:?} must be int32 with {LANE_COUNT} columns, as an export writes it; remove it"
     );
     let get_metadata = |key: &str| header.metadata().as_ref()?.get(key).cloned();
-    let assigned_row_count = get_metadata(ASSIGNED_ROWS).map(|text| text.parse()).transpose();
-    let assigned_row_count =
-        assigned_row_count.with_context(|| format!("the metadata {ASSIGNED_ROWS:?} is no number of rows"))?;
-    let deployment_id = get_metadata(DEPLOYMENT_ID);
+    let parse_number = |key: &str| {
+        let number = get_metadata(key).map(|text| text.parse()).transpose();
+        number.with_context(|| format!("the metadata {key:?} is no number of rows"))
+    };
     Ok(EmbeddingFile {
         biases,
         rater_counts,
         rows,
-        deployment_id,
-        assigned_row_count,
+        statuses,
+        // Other programs can use these three keys. Without them the floats still give the rows.
+        rule: get_metadata(RULE).and_then(|name| serde_json::from_value(name.into()).ok()),
+        unit: get_metadata(UNIT).and_then(|text| text.parse().ok()).filter(|unit| (1..=MAX_UNIT).contains(unit)),
+        version: get_metadata(VERSION).and_then(|text| text.parse().ok()),
+        deployment_id: get_metadata(DEPLOYMENT_ID),
+        assigned_row_count: parse_number(ASSIGNED_ROWS)?,
+        added_row_end: parse_number(ADDED_ROW_END)?,
         ..EmbeddingFile::new(embeddings)
     })
 }

@@ -1,5 +1,7 @@
 //! `duet model`.
 
+mod catalog;
+
 use duet_local::{LocalCluster, LocalOptions};
 use duet_model::{Row, Settings, Track, generate_initial_rows};
 use duet_protocol::{Parameters, Party};

@@ -162,32 +162,35 @@ async fn a_deployment_switches_from_the_rating_rule_and_keeps_its_directions_and
     phone.run_session(&ratings).await.unwrap();
     let old_rows = download_rows(1).await;
     run_at_both("parameters --rule ranking").await;
-    assert!(download_rows(2).await == old_rows);
+    let rows = download_rows(2).await;
+    assert!(admin.get_latest_gram().await.unwrap().is_some());
 
-    // The export is decoded by its own version's rule, so the restore rescales the sums.
+    // A restore from before the switch converts as its round did, from a file as from a version.
     run_at_both("model export old.safetensors --model-version 1").await;
-    let output = run_at_both("model restore old.safetensors").await;
-    assert!(output.starts_with("The restore discards 0 contributions"), "{output}");
-    let rows = download_rows(3).await;
+    for (version, source) in [(3, "old.safetensors"), (4, "--model-version 1")] {
+        let output = run_at_both(&format!("model restore {source}")).await;
+        assert!(output.starts_with("The restore discards 0 contributions"), "{output}");
+        assert!(download_rows(version).await == rows, "{source}");
+    }
     let dot = |left: &Row, right: &Row| (0..DIMENSION).map(|lane| f64::from(left[lane] * right[lane])).sum::<f64>();
     for (old, new) in old_rows.iter().zip(&rows) {
         assert!(dot(old, new) > 0.98 * (dot(old, old) * dot(new, new)).sqrt() && dot(new, new).sqrt() < 25.0);
-        assert_eq!(new[COUNT_LANE], old[COUNT_LANE]);
+        assert_eq!(new[COUNT_LANE..], old[COUNT_LANE..]);
     }
 
     ratings.push(Rating { row: 1_900, value: 4.0 });
-    phone.raise_min_version(Version(3)).await.unwrap();
+    phone.raise_min_version(Version(4)).await.unwrap();
     phone.run_session(&ratings).await.unwrap();
-    let new_rows = download_rows(4).await;
+    let new_rows = download_rows(5).await;
     assert_eq!(Vec::from_iter((0..rows.len()).filter(|&index| rows[index] != new_rows[index])), [1_900]);
     assert!((0..DIMENSION).all(|lane| new_rows[1_900][lane].abs_diff(rows[1_900][lane]) == 1));
     assert_eq!(new_rows[1_900][ACTIVITY_LANE], 1);
 
-    phone.raise_min_version(Version(4)).await.unwrap();
+    phone.raise_min_version(Version(5)).await.unwrap();
     assert!(phone.fetch_rows(&[]).await.unwrap().gram.is_some());
     // This phone has no history, so all of its ratings are equally new, as in a rating file.
     let mut phone = Phones::open(path).remove_send_limit().open_phone(MemoryStorage::default());
-    phone.raise_min_version(Version(4)).await.unwrap();
+    phone.raise_min_version(Version(5)).await.unwrap();
     let actual = phone.recommend(&ratings, &Vec::from_iter((0..2_000).rev()), 10).await.unwrap();
     let settings = Settings { rule: Rule::Ranking, ..Settings::default() };
     let predictor = Predictor::new(&settings, None, (0..).zip(new_rows.iter().map(duet_dpf::serve_row)).collect());

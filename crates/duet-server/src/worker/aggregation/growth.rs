@@ -28,7 +28,7 @@ struct PartialShard {
 pub(super) async fn grow_shard(
     updater: &Arc<ShardUpdater>,
     compute: &Compute,
-    (round, index, BaseShard { rule, assignment, .. }): (Round, u32, BaseShard),
+    (round, index, BaseShard { next_rule: rule, assignment, .. }): (Round, u32, BaseShard),
     inputs: &GrowthInputs,
 ) -> Result<ComputedShard> {
     let (geometry, mut shard) = (inputs.geometry, PartialShard::default());

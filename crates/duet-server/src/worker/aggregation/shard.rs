@@ -9,13 +9,14 @@ use duet_control::aggregation::{ShardVerifier, WidthHistory};
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
 use duet_model::{
-    Findings, GramSums, Guard, GuardOptions, GuardState, QualityCounts, RowAssignment, Rule, Settings, TrackStatus,
+    Findings, GramSums, Guard, GuardOptions, GuardState, QualityCounts, RowAssignment, Rule, RuleConversion, Settings,
+    TrackStatus,
 };
 use duet_protocol::{Parameters, Payload, Round, UpdateOrigin, UpdatePart, Version, hash_bytes};
 
 use super::fingerprint::Fingerprint;
 use crate::monitor::WorkerMetrics;
-use crate::serving_shard::split_serving_shard;
+use crate::serving_shard::{derive_status, split_serving_shard};
 use crate::worker::memory_faults::{MemoryFaults, MemoryRegion};
 use crate::worker::storage::Storage;
 use crate::worker::{Identity, Shared};
@@ -37,12 +38,15 @@ pub(super) struct ShardInputs {
     assignment: RowAssignment,
     base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
+    /// In the round of a change of rule, it follows the updates.
+    conversion: Option<RuleConversion>,
 }
 
 /// What the preceding version's serving shard records about earlier rounds.
 pub(super) struct ShardHistory {
     pub(super) widths: Vec<WidthHistory>,
-    statuses: Vec<TrackStatus>,
+    /// They are `None` without that shard.
+    statuses: Option<Vec<TrackStatus>>,
     guard_state: GuardState,
 }
 
@@ -93,15 +97,14 @@ impl ShardUpdater {
         let row_count = self.identity.deployment.get_parameters().get_shard_rows(index).len();
         let Some(hash) = base.serving_hash else {
             let widths = vec![WidthHistory::decode([0; 3]); row_count];
-            let statuses = vec![TrackStatus::default(); row_count];
-            return Ok(ShardHistory { widths, statuses, guard_state: GuardState::default() });
+            return Ok(ShardHistory { widths, statuses: None, guard_state: GuardState::default() });
         };
         let has_reversal = base.reversal_hash.is_some();
         let id = BlobId::ServingShard { version: round.get_input_version(), index, hash, has_reversal };
         let bytes = self.storage.load_blob(id, &[]).await?;
         let (rows, trailer) = split_serving_shard(&bytes, row_count)?;
         let widths = rows.iter().map(|row| WidthHistory::decode(row.get_annotations())).collect();
-        let statuses = rows.iter().map(|row| TrackStatus::decode(row.get_status())).collect();
+        let statuses = Some(rows.iter().map(|row| TrackStatus::decode(row.get_status())).collect());
         Ok(ShardHistory { widths, statuses, guard_state: GuardState::decode(trailer)? })
     }
 
@@ -126,6 +129,7 @@ impl ShardUpdater {
             assignment: base.assignment,
             base_bytes: bytes,
             updates: Vec::new(),
+            conversion: RuleConversion::new(&settings, &Settings { rule: base.next_rule, ..settings.clone() }),
         };
         let reversal = base.reversal_hash.map(|hash| (UpdateOrigin::Reversal(version), hash));
         let replacement = base.replacement.map(|(number, hash)| (UpdateOrigin::Restore(number), hash));
@@ -136,7 +140,7 @@ impl ShardUpdater {
         Ok(inputs)
     }
 
-    /// Returns the new shard, given the `verifier` of its round's changes.
+    /// Returns the new shard, whose version has `rule`, given the `verifier` of its round's changes.
     pub(super) fn compute_shard(
         &self,
         (index, rule): (u32, Rule),
@@ -155,13 +159,25 @@ impl ShardUpdater {
     fn apply_changes(
         &self,
         index: u32,
-        ShardInputs { round, upload_count, guard, allows_4_bits, first_row, assignment, base_bytes, updates }: ShardInputs,
-        ShardHistory { mut widths, mut statuses, mut guard_state }: ShardHistory,
+        ShardInputs {
+            round,
+            upload_count,
+            guard,
+            allows_4_bits,
+            first_row,
+            assignment,
+            base_bytes,
+            updates,
+            conversion,
+        }: ShardInputs,
+        ShardHistory { mut widths, statuses, mut guard_state }: ShardHistory,
         verifier: Option<&ShardVerifier>,
     ) -> (Vec<(BlobId, Payload)>, Fingerprint, Option<QualityCounts>) {
         let mut fingerprint = Fingerprint::from_bytes(&base_bytes);
         let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&base_bytes);
         drop(base_bytes);
+        let derive_statuses = || rows.iter().map(|row| derive_status(round.get_input_version(), row)).collect();
+        let mut statuses = statuses.unwrap_or_else(derive_statuses);
         for (origin, part) in updates {
             let replaces_counts = matches!(origin, UpdateOrigin::Restore(_)) && part.rescaling.is_none();
             for offset in part.removed_rows.iter().map(|row_index| (row_index - first_row) as usize) {
@@ -176,6 +192,15 @@ impl ShardUpdater {
             changes.iter().for_each(|(row_index, change)| fingerprint.add_change(row_index - first_row, change));
             if replaces_counts {
                 changes.iter().for_each(|(row_index, _)| guard_state.record_restore(row_index - first_row, round.0));
+            }
+        }
+        if let Some(conversion) = conversion {
+            for ((offset, row), status) in (0..).zip(&mut rows).zip(&statuses) {
+                let converted = conversion.convert_row(row, status.update_assignment(first_row + offset, assignment));
+                fingerprint.add_change(offset, &std::array::from_fn(|lane| converted[lane].wrapping_sub(row[lane])));
+                // A phone's last measurement of the activity lane can be from before a conversion lowered it.
+                guard_state.record_restore(offset, round.0);
+                *row = converted;
             }
         }
         let mut check = guard.as_ref().map(|guard| {

@@ -10,12 +10,12 @@ use duet_control::aggregation::{RowWidths, WidthHistory};
 use duet_control::{ModelLocations, RangeId};
 use duet_dpf::{FETCH_RANGE_ROWS, FetchEvaluator, ROW_BYTES, SERVING_ROW_BYTES, ServingRow, ServingTable, Width};
 use duet_ledger::BlobId;
-use duet_model::{CheckPeriod, GuardState, RowAssignment, TrackStatus};
+use duet_model::{CheckPeriod, GuardState, RowAssignment};
 use duet_protocol::{Digest, Parameters, Payload, Version, hash_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, RwLock};
 
-use crate::serving_shard::split_serving_shard;
+use crate::serving_shard::{derive_status, split_serving_shard};
 use crate::worker::compute::{Compute, Priority};
 
 /// The serving table of one version, complete or not.
@@ -203,9 +203,7 @@ impl Shard {
 
     /// Returns the serving shard that follows from the `bytes` of the source, and its hash.
     fn convert_source(&self, bytes: Payload) -> Result<(Payload, Digest)> {
-        if !matches!(self.source, BlobId::Shard { .. }) {
-            return Ok((bytes, self.source.get_hash()));
-        }
+        let BlobId::Shard { version, .. } = self.source else { return Ok((bytes, self.source.get_hash())) };
         let expected_bytes = self.rows.len() * ROW_BYTES;
         ensure!(
             bytes.len() == expected_bytes,
@@ -215,9 +213,10 @@ impl Shard {
         );
         // No manifest has the hash of derived rows. The second derivation supplies one, so an error in either is found.
         let derive_row = |(row, index)| {
-            let mut row = ServingRow::new(&bytemuck::pod_read_unaligned(row), [0; 3]);
-            row.set_status(TrackStatus::Active.update_assignment(index, self.assignment) as u8);
-            row
+            let row = bytemuck::pod_read_unaligned(row);
+            let mut serving_row = ServingRow::new(&row, [0; 3]);
+            serving_row.set_status(derive_status(version, &row).update_assignment(index, self.assignment) as u8);
+            serving_row
         };
         let derive_rows =
             || encode_rows(std::hint::black_box(&bytes).chunks_exact(ROW_BYTES).zip(self.rows.clone()).map(derive_row));

@@ -1,18 +1,20 @@
 //! `duet model`.
 
+mod later_tracks;
 mod restore;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use duet_model::{MAX_UNIT, Row, Settings};
+use duet_model::{MAX_UNIT, Row, Settings, TrackStatus};
 use duet_protocol::{Parameters, Version};
-use duet_server::{Admin, InitialModel, RetainedModel};
+use duet_server::{Admin, InitialModel, ModelReader, RetainedModel};
 use duet_training::model_file::{ExportOrigin, Importer, RowFile, export_chunks};
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+use self::later_tracks::SourceCatalog;
 use crate::operator::ConfigArgument;
 use crate::runtime;
 use crate::training::{REPORT_FILE_NAME, ROWS_FILE_NAME, TrainedSettings};
@@ -49,7 +51,8 @@ enum Action {
     List,
     /// Write a published version as float embeddings
     Export {
-        /// A .npy file for the embeddings, or a .safetensors file for embeddings, biases, rater_counts and the exact rows
+        /// A .npy file for the embeddings, or a .safetensors file for embeddings, biases, rater_counts, the exact rows and
+        /// their statuses. Only the latter keeps the catalog for `duet model import`
         file: PathBuf,
         /// The version, from `duet model list` [default: the latest]
         #[arg(long, value_name = "N")]
@@ -72,7 +75,8 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
             let row_count = match rows {
                 Some(path) => {
                     let (rows, settings) = (RowFile::open(&path)?, read_row_settings(&path, unit)?);
-                    export_chunks(&file, &settings, None, rows.get_row_count(), rows.read_chunks())?;
+                    let chunks = rows.read_chunks().map(|chunk| Ok((chunk?, Vec::new())));
+                    export_chunks(&file, &settings, None, rows.get_row_count(), chunks)?;
                     rows.get_row_count()
                 }
                 None => runtime::block_on(export_version(&config, model_version, file.clone()))?,
@@ -108,7 +112,8 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
     let operator = config.open()?;
     let parameters @ Parameters { learning, seed, catalog_rows, .. } = &operator.get_config().parameters;
     let importer = Importer::open(path, learning, *seed, *catalog_rows)?;
-    let model = InitialModel::new(parameters, |indices| importer.compute_rows(indices))?;
+    check_assigned_rows(&importer, parameters).with_context(|| format!("cannot import {}", path.display()))?;
+    let model = InitialModel::new(parameters, |indices| importer.compute_rows_with_statuses(indices))?;
     let hash = model.compute_hash();
     let Some(expected_hash) = parameters.initial_model_hash else {
         let deployment_path = operator.get_deployment_path();
@@ -121,8 +126,8 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
         println!(
             "# Add this to [parameters] at both operators before `duet join`. Start the nodes, then import again."
         );
-        let row_count = importer.get_row_count();
-        if row_count < *catalog_rows as usize && parameters.options.assigned_rows.is_none() {
+        let row_count = importer.get_assigned_row_count().unwrap_or(importer.get_row_count() as u32);
+        if row_count < *catalog_rows && parameters.options.assigned_rows.is_none() {
             let comment = "leaves the other rows for `duet catalog add`";
             match config.has_table_header("parameters.options")? {
                 false => println!("options.assigned_rows = {row_count}  # This line {comment}."),
@@ -139,6 +144,22 @@ fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {
     );
     runtime::block_on(async { config.open_admin()?.import_model(&model).await })?;
     println!("Imported {catalog_rows} rows. Version 0 is published once both operators have them.");
+    Ok(())
+}
+
+/// Fails if `parameters` would free the rows of an export's tracks, or give tracks to its unassigned rows.
+fn check_assigned_rows(importer: &Importer<'_>, parameters: &Parameters) -> Result<()> {
+    let Some(expected) = importer.get_assigned_row_count() else { return Ok(()) };
+    // The first of the two imports prints the option.
+    if parameters.options.assigned_rows.is_none() && parameters.initial_model_hash.is_none() {
+        return Ok(());
+    }
+    let actual = parameters.get_first_assignment().assigned_row_count;
+    ensure!(
+        actual == expected || actual > expected && expected as usize == importer.get_row_count(),
+        "its first {expected} rows have tracks, but the parameters assign {actual}; set assigned_rows = {expected} in \
+         [parameters.options] at both operators before `duet init`"
+    );
     Ok(())
 }
 
@@ -169,25 +190,66 @@ async fn list_retained_models(admin: &Admin) -> Result<Vec<RetainedModel>> {
 async fn export_version(config: &ConfigArgument, version: Option<u64>, path: PathBuf) -> Result<usize> {
     let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
     let reader = admin.open_model(choose_version(&admin, version).await?).await?.undo_marked_changes();
-    let settings = deployment.get_parameters().apply_changes(reader.get_record().changes.parameters).learning;
-    let row_count = reader.get_geometry().row_count as usize;
-    let assigned_row_count = reader.get_record().get_unassigned_rows(&deployment).start;
+    let (settings, row_count) = (reader.get_settings(), reader.get_geometry().row_count as usize);
+    let catalog @ SourceCatalog { assigned_row_count, added_row_end } =
+        SourceCatalog::from_record(reader.get_record(), &deployment);
+    let version = reader.get_record().version.0;
+    let has_statuses = path.extension().is_some_and(|extension| extension == "safetensors");
     // The writer removes its partial file if this future ends before the last shard.
-    let (sender, mut receiver) = mpsc::channel::<Vec<Row>>(1);
+    let (sender, mut receiver) = mpsc::channel(1);
     let writer = spawn_blocking(move || {
         let shards = std::iter::from_fn(|| receiver.blocking_recv().map(Ok));
-        let origin = ExportOrigin { deployment_id: &deployment.get_id().to_string(), assigned_row_count };
+        let origin = ExportOrigin {
+            deployment_id: &deployment.get_id().to_string(),
+            version,
+            assigned_row_count,
+            added_row_end,
+        };
         export_chunks(&path, &settings, Some(origin), row_count, shards)
     });
     let download = async move {
-        let mut shards = reader.stream_shards();
-        while let Some(rows) = shards.try_next().await?
-            && sender.send(rows).await.is_ok()
+        let mut shards = reader.map_shards(move |reader, index| {
+            let admin = admin.clone();
+            async move {
+                let rows = reader.read_shard(index).await?;
+                let statuses = match has_statuses {
+                    true => derive_statuses(&admin, &reader, catalog, index, &rows).await,
+                    false => Vec::new(),
+                };
+                Ok((rows, statuses))
+            }
+        });
+        while let Some(shard) = shards.try_next().await?
+            && sender.send(shard).await.is_ok()
         {}
         anyhow::Ok(())
     };
     let (download_result, write_result) = tokio::join!(download, writer);
     download_result.and(write_result?).map(|()| row_count)
+}
+
+/// Returns the exported statuses of the `rows` of a shard of `reader`.
+///
+/// An export must succeed when files are lost. Without the latest version's statuses it takes those of its own version, and
+/// without those too it reports the rows whose statuses are lost.
+async fn derive_statuses(
+    admin: &Admin,
+    reader: &ModelReader,
+    catalog: SourceCatalog,
+    shard_index: u32,
+    rows: &[Row],
+) -> Vec<TrackStatus> {
+    let indices = reader.get_geometry().get_shard_rows(shard_index);
+    let statuses = match admin.download_statuses(indices.clone()).await {
+        Err(_) => reader.read_statuses(indices.clone()).await,
+        statuses => statuses,
+    };
+    let statuses = statuses.unwrap_or_else(|error| {
+        let (first, last) = (indices.start, indices.end - 1);
+        eprintln!("The export does not mark the removed and the seeded tracks in rows {first}-{last}: {error:#}.");
+        rows.iter().map(TrackStatus::from_imported_row).collect()
+    });
+    indices.zip(rows).zip(statuses).map(|((index, row), status)| catalog.derive_status(index, row, status)).collect()
 }
 
 /// Returns `version`, or else the latest version, even if that one is incomplete.

@@ -9,13 +9,14 @@ use std::pin::pin;
 use anyhow::{Context, Result, bail, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, LANE_COUNT, Rescaling, Row, Rule, Settings};
-use duet_protocol::{Deployment, Parameters};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, LANE_COUNT, Rescaling, Row, Rule, RuleConversion, Settings, TrackStatus};
+use duet_protocol::{Deployment, MutableParameters, Parameters};
 use duet_server::{Admin, ModelReader, RestoreEncoder};
 use duet_training::model_file::EmbeddingFile;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::choose_version;
+use super::later_tracks::SourceCatalog;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
 use crate::row_list::parse_selection;
@@ -32,7 +33,7 @@ pub struct Arguments {
     /// columns that the file lacks [default: the latest]
     #[arg(long, value_name = "N")]
     model_version: Option<u64>,
-    /// The indices of the rows to restore, such as 7,100-199 [default: all that had a track in the version or the export]
+    /// The indices of the rows to restore, such as 7,100-199 [default: all that have the track that they had in the source]
     #[arg(long, value_name = "LIST")]
     rows: Option<String>,
     /// Read that list from a file, in which white space may also separate the entries
@@ -51,7 +52,7 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
     let admin = admin.with_geometry(parameters.get_geometry())?;
     let source = Source::open(&admin, &deployment, &parameters, &arguments).await?;
-    let selection = select_rows(&admin, &source, list.as_deref()).await?;
+    let selection = select_rows(&admin, (&deployment, changed_parameters), &source, list.as_deref()).await?;
     let keeps_counts = parameters.learning.rule == Rule::BuiltIn && !arguments.exact;
     let mut encoder = RestoreEncoder::new(keeps_counts.then(|| Rescaling::from_settings(&parameters.learning)));
     let latest = match parameters.learning.rule {
@@ -61,17 +62,34 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let is_selected = |index: u32| selection.get(index as usize) == Some(&true);
     let read_shard = async |shard_index: u32| {
         let range = parameters.get_shard_rows(shard_index);
-        let rows = range.clone().zip(source.read_rows(range).await?).filter(|(index, _)| is_selected(*index));
-        let rows = Vec::from_iter(rows);
-        anyhow::Ok((shard_index, count_discarded_contributions(&admin, latest.as_ref(), &rows).await?, rows))
+        let statuses = admin.download_statuses(range.clone()).await?;
+        let (mut rows, mut skipped_count) = (Vec::new(), 0);
+        for ((index, row), &status) in range.clone().zip(source.read_rows(range, &statuses).await?).zip(&statuses) {
+            if !is_selected(index) {
+                continue;
+            }
+            let lacks_seed = source.catalog.lacks_seed(index, &row, status);
+            if list.is_none() && (lacks_seed || !source.is_dated && status.is_seeded()) {
+                skipped_count += 1;
+            } else {
+                ensure!(!lacks_seed, describe_later_track(index));
+                rows.push((index, row));
+            }
+        }
+        let discarded_count = count_discarded_contributions(&admin, latest.as_ref(), &rows).await?;
+        anyhow::Ok((shard_index, discarded_count, skipped_count, rows))
     };
     let shard_indices =
         (0..parameters.get_shard_count()).filter(|&index| parameters.get_shard_rows(index).any(is_selected));
     let mut shards = pin!(stream::iter(shard_indices).map(read_shard).buffered(CONCURRENT_SHARD_COUNT));
-    let (mut spool, mut discarded_count) = (PartSpool::create()?, 0);
-    while let Some((shard_index, count, rows)) = shards.try_next().await? {
-        discarded_count += count;
+    let (mut spool, mut discarded_count, mut skipped_count) = (PartSpool::create()?, 0, 0);
+    while let Some((shard_index, shard_discarded_count, shard_skipped_count, rows)) = shards.try_next().await? {
+        discarded_count += shard_discarded_count;
+        skipped_count += shard_skipped_count;
         encoder.encode_part(shard_index, rows).map(|part| spool.append_part(&part)).transpose()?;
+    }
+    if skipped_count > 0 {
+        println!("{skipped_count} tracks keep their values, because the source may lack their seeds.");
     }
     let change = encoder.finish()?;
     if let Some(version) = latest.as_ref().map(|reader| reader.get_record().version) {
@@ -86,26 +104,36 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
         "this operator is short of disk space: fewer than copy_count={copy_count} active workers have any; see `duet status`"
     );
     ensure!(
-        deployment.get_parameters().apply_changes(Some(status.changes.parameters)).catalog_rows
-            == parameters.catalog_rows,
-        "the catalog has grown during this command; run it again"
+        status.changes.parameters == changed_parameters,
+        "the parameters have changed or the catalog has grown during this command; run it again"
     );
     let approval = create_approval(&status.changes, change)?;
     admin.approve_with_parts(approval.clone(), spool.read_parts()?).await?;
     report_outcome(&admin, &approval).await
 }
 
-/// Returns for the first rows whether they are restored. No row that a later addition has assigned is, because that would erase
-/// its seed.
-///
-/// Without a `list` the result depends on `source` alone, so an addition between the two approvals keeps them equal.
-async fn select_rows(admin: &Admin, source: &Source<'_>, list: Option<&str>) -> Result<Vec<bool>> {
-    let &Source { row_count, assigned_row_count, .. } = source;
+/// Returns for the first rows whether they may be restored. None is that has got its track after `source`.
+async fn select_rows(
+    admin: &Admin,
+    (deployment, parameters): (&Deployment, MutableParameters),
+    source: &Source<'_>,
+    list: Option<&str>,
+) -> Result<Vec<bool>> {
+    let (row_count, track_end) = (source.row_count, source.catalog.get_track_end(deployment, parameters));
     let Some(list) = list else {
-        if assigned_row_count < row_count {
-            println!("The rows from {assigned_row_count} on had no track then, and keep their values.");
+        let end = match source.is_dated {
+            true => track_end,
+            false => SourceCatalog { added_row_end: 0, ..source.catalog }.get_track_end(deployment, parameters),
+        };
+        if end < track_end {
+            println!(
+                "The file does not show which added tracks it has, so the rows from {end} on keep their values and seeds. \
+                 Name those that it has in --rows."
+            );
+        } else if end < row_count {
+            println!("The rows from {end} on had no track then, or have another now, and keep their values.");
         }
-        return Ok(vec![true; assigned_row_count as usize]);
+        return Ok(vec![true; end as usize]);
     };
     let selection = parse_selection(list, row_count as usize)?;
     let status = admin.get_catalog_status().await?;
@@ -113,14 +141,16 @@ async fn select_rows(admin: &Admin, source: &Source<'_>, list: Option<&str>) -> 
         admin.get_head().await?.and_then(|head| head.record.catalog).map(|catalog| catalog.added_row_end);
     let agreed_ends = status.recent_updates.iter().map(|update| update.change.get_added_rows().end);
     let added_row_end = agreed_ends.chain(published_end).max().unwrap_or(0).min(row_count);
-    if let Some(index) = (assigned_row_count..added_row_end).find(|&index| selection[index as usize]) {
-        bail!(
-            "row {index} got its track later, and this restore would erase the seed; restore rows {assigned_row_count}-{} \
-             from a version that has their tracks",
-            added_row_end - 1
-        );
+    match (track_end..added_row_end).find(|&index| selection[index as usize]) {
+        Some(index) => bail!(describe_later_track(index)),
+        None => Ok(selection),
     }
-    Ok(selection)
+}
+
+fn describe_later_track(index: u32) -> String {
+    format!(
+        "row {index} got its track later, and this restore would erase the seed; restore it from a version that has the track"
+    )
 }
 
 /// A version, a file, or a file with a version that supplies what it lacks.
@@ -131,8 +161,10 @@ struct Source<'a> {
     deployment_id: String,
     /// It may be below that of the catalog.
     row_count: u32,
-    /// The rows from this one on had no track.
-    assigned_row_count: u32,
+    /// It takes a file that is not dated to have every added track, so that `--rows` may name them.
+    catalog: SourceCatalog,
+    /// Whether the source shows which additions preceded it.
+    is_dated: bool,
 }
 
 impl<'a> Source<'a> {
@@ -155,24 +187,35 @@ impl<'a> Source<'a> {
         };
         let row_counts = reader.iter().map(|reader| reader.get_geometry().row_count);
         let row_count = row_counts.chain(file.iter().map(|(file, _)| file.get_row_count() as u32)).min().unwrap_or(0);
-        let assigned_counts = reader.iter().map(|reader| reader.get_record().get_unassigned_rows(deployment).start);
-        let assigned_counts = assigned_counts.chain(file.as_ref().and_then(|(file, _)| file.get_assigned_row_count()));
+        let (deployment_id, embeddings) = (deployment.get_id().to_string(), file.as_ref().map(|(file, _)| file));
+        let added_row_end = embeddings.and_then(|file| file.get_added_row_end(&deployment_id));
+        let assigned_row_count = embeddings.and_then(EmbeddingFile::get_assigned_row_count).unwrap_or(row_count);
+        let catalog = SourceCatalog {
+            assigned_row_count: assigned_row_count.min(row_count),
+            added_row_end: added_row_end.unwrap_or(row_count),
+        };
+        let version_catalogs = reader.iter().map(|reader| SourceCatalog::from_record(reader.get_record(), deployment));
         Ok(Self {
-            assigned_row_count: assigned_counts.fold(row_count, u32::min),
+            catalog: version_catalogs.fold(catalog, SourceCatalog::intersect),
+            is_dated: file.is_none() || added_row_end.is_some(),
             reader,
             file,
             settings: &parameters.learning,
-            deployment_id: deployment.get_id().to_string(),
+            deployment_id,
             row_count,
         })
     }
 
-    /// Returns the rows at `indices`. Those from `row_count` on have no meaning.
-    async fn read_rows(&self, indices: Range<u32>) -> Result<Vec<Row>> {
+    /// Returns the rows at `indices`, which now have `statuses`, under the rule in force. Those from `row_count` on have no meaning.
+    async fn read_rows(&self, indices: Range<u32>, statuses: &[TrackStatus]) -> Result<Vec<Row>> {
         let mut rows = match &self.reader {
             Some(reader) => reader.read_rows(indices.clone()).await?,
             None => vec![[0; LANE_COUNT]; indices.len()],
         };
+        let source_settings = self.reader.as_ref().map(ModelReader::get_settings);
+        if let Some(conversion) = source_settings.and_then(|source| RuleConversion::new(&source, self.settings)) {
+            rows.iter_mut().zip(statuses).for_each(|(row, &status)| *row = conversion.convert_row(row, status));
+        }
         if let Some((file, path)) = &self.file {
             file.write_rows_at(self.settings, Some(&self.deployment_id), indices.start, &mut rows)
                 .with_context(|| format!("cannot restore {}", path.display()))?;
