@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let report = bench::run_benchmark(row_count, Backend::detect(), NonZeroUsize::MIN)?;
         let peer_ns = measure_peer(&buckets, row_count as usize)?;
         // The peer evaluates every row at 32 bits, and has no sparsity check. Duet's figures include its check.
-        let (mix_ns, full_width_ns) = (report.update_ns_per_row, report.update_32_bit_ns_per_row);
+        let (mix_ns, full_width_ns) = (report.update_sampled_ns_per_row, report.update_32_bit_ns_per_row);
         println!(
             "fss-rs={peer_ns:.1} duet_32_bit={full_width_ns:.1} ratio={:.1} duet_mix={mix_ns:.1} ratio={:.1}",
             peer_ns / full_width_ns,

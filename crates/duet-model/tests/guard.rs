@@ -394,7 +394,7 @@ fn a_state_of_another_format_version_is_refused() {
 mod known_issues {
     use super::*;
 
-    /// The operators see only the sum of a round, which does not determine its honest part.
+    /// It needs `checks_every_row = false`. The operators see only the sum of a round, which does not determine its honest part.
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "the reversal has cancelled honest contributions")]

@@ -30,4 +30,5 @@ mod status;
 mod support;
 mod tracks;
 mod train;
+mod upgraded_catalog;
 mod worker_faults;
