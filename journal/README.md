@@ -86,6 +86,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Growing the catalog while rounds run](growing-the-catalog.md)
 - [Adding and removing tracks](adding-and-removing-tracks.md)
+- [One conversion between rules, and statuses in an export](converting-rows.md)
 - [Uploads over ranges of rows](ranges-of-rows.md)
 - [Ranges of rows: who holds which, and fetches and the index over them](range-assignment.md)
 - [Versions that cost only their changed rows](delta-storage.md)

@@ -215,3 +215,23 @@ async fn the_round_of_a_switch_converts_every_row_with_the_uploads_that_it_waite
     assert!(rows[1_001..].iter().all(|row| compute_norm(row) <= 8.0));
     assert_eq!(deployment.fetch_statuses(&[7, 1_000, 1_001]).await, [Active, Seeded, Unassigned]);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the row lacks its only contribution")]
+    async fn a_phone_sends_again_what_a_restore_has_discarded() {
+        let deployment = TestDeployment::start(Rule::Ranking, None).await;
+        let mut phone =
+            Phones::open(deployment.directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+        let ratings = [Rating { row: 7, value: 5.0 }];
+        phone.run_session(&ratings).await.unwrap();
+        assert_eq!(deployment.download_rows(Version(1)).await[7][COUNT_LANE], 1);
+        deployment.apply_change("model restore --model-version 0").await;
+        phone.raise_min_version(Version(2)).await.unwrap();
+        phone.run_session(&ratings).await.unwrap();
+        assert_eq!(deployment.download_rows(Version(3)).await[7][COUNT_LANE], 1, "the row lacks its only contribution");
+    }
+}
