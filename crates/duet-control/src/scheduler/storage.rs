@@ -260,6 +260,9 @@ impl Storage {
         };
         let mut repairs = Vec::from_iter(self.list_active_blobs(chain).filter_map(|blob| find_repair(blob, true)));
         let recent_blobs = self.list_archived_blobs(chain, ArchiveSweep::get_recent_versions(chain));
+        // An old ledger lacks the versions from `next_version` on, and an abandonment of its blocks keeps their files.
+        let later_blobs = self.list_lists_and_shards(next_version..Version(u64::MAX));
+        let recent_blobs = recent_blobs.chain(later_blobs.filter(|blob| !chain.is_garbage(blob)));
         repairs.extend(recent_blobs.chain(self.list_applied_parts(chain)).filter_map(|blob| find_repair(blob, false)));
         let recent_count = repairs.len();
         repairs.extend(self.list_archived_blobs(chain, older_versions).filter_map(|blob| find_repair(blob, false)));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use duet_ledger::{RetentionState, SignedModel};
 use duet_protocol::{OperatorUpdate, Payload, Round, Signed, SignedVersion, Version};
 
-use super::method::{ADMIN, COORDINATOR, PEER_COORDINATOR, WORKER, define_methods};
+use super::method::{ADMIN, COORDINATOR, PEER_COORDINATOR, PEER_WORKER, WORKER, define_methods};
 use crate::record_page::RecordPage;
 
 define_methods! {
@@ -30,6 +30,10 @@ define_methods! {
     Primary SignRetention {} -> Signed<RetentionState>, callers: [PEER_COORDINATOR];
     /// Returns the latest model that this worker has recorded, unless it precedes `min_version`.
     Worker GetRecordedModel { min_version: Version } -> Option<SignedModel>, callers: [COORDINATOR];
+    /// Has this worker record `model`, unless it has a later one.
+    Worker StoreModelRecord { model: SignedModel } -> (), callers: [COORDINATOR];
+    /// Returns whether this worker's disk has `version` or a later one, and its block.
+    Worker ConfirmModelRecord { version: Arc<SignedVersion> } -> bool, callers: [WORKER, PEER_WORKER];
     /// Returns the pages of old records for which this worker has a file.
     Worker ListStoredPages {} -> BTreeSet<RecordPage>, callers: [COORDINATOR];
     /// Returns this worker's records of `page`, newest first and unverified.

@@ -1,5 +1,7 @@
 //! Establishes that neither operator can read what an administrator abandons, and continues a ledger that lacks acked blocks.
 
+mod later_model;
+
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,6 +9,7 @@ use duet_control::TIMING;
 use duet_ledger::{Abandonment, Approval, BlockBody, Command, LostBlocks, LostFiles, SignedModel};
 use duet_protocol::Version;
 
+pub(super) use self::later_model::LaterModel;
 use super::record_pages::PageSearch;
 use super::term::PrimaryState;
 use crate::api::{FindLostData, GetLossReport, IsFileAbandoned, LossReport, LostData};
@@ -112,8 +115,7 @@ impl PrimaryState {
     async fn create_loss_report(&self) -> Result<LossReport> {
         self.scheduler.wait_for_registrations().await;
         if let Some(block) = self.acks.find_missing_block() {
-            let recorded = self.collect_later_models().await.pop_last().map(|(_, model)| model);
-            let model = recorded.or_else(|| {
+            let model = self.find_later_model().await?.or_else(|| {
                 self.coordinator.read_chain(|chain| {
                     let latest = chain.get_latest_version()?;
                     Some(SignedModel::new(latest.clone(), chain.get_manifest(latest.record.version)?.clone()))

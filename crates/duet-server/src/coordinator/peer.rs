@@ -49,6 +49,7 @@ impl PrimaryState {
         let (is_synchronized, ledger_record) = (self.is_synchronized(), self.create_ledger_record().into());
         let missing_acks = self.acks.find_missing_acks().map(|_| "the ledger lacks acked uploads");
         let first_unaudited_version = self.get_audited_head().next_version;
+        let later_blobs = self.later_model.list_blobs();
         let ((key, window), cosigner) = (self.update_sealing_keys(), self.cosigner.lock());
         let conditions =
             self.coordinator.read_ledger(|ledger| cosigner.get_conditions(self.get_time(), ledger, &key, window));
@@ -59,6 +60,7 @@ impl PrimaryState {
             unavailability,
             first_voidable_version,
             first_unaudited_version,
+            proposed_blobs: [conditions.proposed_blobs, later_blobs].concat(),
             ..conditions
         }
     }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Coordinator;
+use super::abandonment::LaterModel;
 use super::acks::AckTracker;
 use super::command_log::CommandLog;
 use super::sealing_keys::SealingKeyManager;
@@ -35,6 +36,7 @@ pub(super) struct PrimaryState {
     /// Its loop exchanges the statuses.
     pub(super) cosigner: Signaled<Cosigner>,
     pub(super) acks: AckTracker,
+    pub(super) later_model: LaterModel,
     pub(super) throughput: Mutex<Throughput>,
     pub(super) sealing_keys: SealingKeyManager,
     /// Whether the coordinators' copies of the approval have been read.
@@ -56,6 +58,7 @@ impl PrimaryState {
             proposal_guard: Mutex::default(),
             cosigner: Signaled::new(Cosigner::new(coordinator.party, &coordinator.policy)),
             acks: AckTracker::new(coordinator.clone(), start_time),
+            later_model: LaterModel::default(),
             throughput: Mutex::default(),
             sealing_keys: SealingKeyManager::new(coordinator.clone()),
             is_approval_known: AtomicBool::new(false),
@@ -72,10 +75,17 @@ impl PrimaryState {
                     self.run_scheduler(),
                     self.run_guarded_cosigning(),
                     self.run_status_exchange(),
-                    self.run_round_age_recording()
+                    self.run_round_age_recording(),
+                    Box::pin(self.run_later_model_repair())
                 )
             }
-            Party::Helper => _ = tokio::join!(self.run_scheduler(), self.run_block_confirmation()),
+            Party::Helper => {
+                _ = tokio::join!(
+                    self.run_scheduler(),
+                    self.run_block_confirmation(),
+                    Box::pin(self.run_later_model_repair())
+                )
+            }
         }
     }
 

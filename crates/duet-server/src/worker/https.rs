@@ -34,6 +34,7 @@ use super::fetch::ServingTables;
 use super::index::IndexService;
 use super::ingest::{Ingest, create_check_limit_failure, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
+use super::model_record::ModelRecorder;
 use super::operator_updates::OperatorUpdateApi;
 use super::pacing::PhonePacer;
 use super::problem::ProblemResponse;
@@ -74,6 +75,7 @@ pub(crate) struct PhoneApi {
     admission: Arc<AdmissionControl>,
     endpoint_monitor: Arc<EndpointMonitor>,
     keyring: Arc<Keyring>,
+    model_recorder: Arc<ModelRecorder>,
     storage: Arc<Storage>,
     tables: Arc<ServingTables>,
     ingest: Arc<Ingest>,
@@ -100,6 +102,7 @@ impl PhoneApi {
             admission: shared.admission.clone(),
             endpoint_monitor: shared.endpoint_monitor.clone(),
             keyring: shared.keyring.clone(),
+            model_recorder: shared.model_recorder.clone(),
             operator_updates: OperatorUpdateApi::new(shared),
             storage,
             tables,
@@ -388,7 +391,7 @@ fn find_grown_version(api: &PhoneApi) -> Option<SignedVersion> {
 
 async fn get_version(State(api): ApiState, Path(version): Path<String>) -> Result<Json<SignedVersion>, Failure> {
     if version == "latest" {
-        return find_latest_version(&api).map(Json);
+        return find_latest_version(&api).await.map(Json);
     }
     let _permit = api.admission.admit_public_read().await?;
     find_version(&api, Version(parse_number(&version)?)).await.map(Json)
@@ -404,21 +407,19 @@ async fn get_list(State(api): ApiState, Path(round): Path<String>, head: Parts) 
     }
 }
 
-/// A status can arrive before the record of its version.
-fn find_latest_version(api: &PhoneApi) -> Result<SignedVersion, Failure> {
+/// A status arrives before its version is recorded.
+async fn find_latest_version(api: &PhoneApi) -> Result<SignedVersion, Failure> {
     let Some(published) = api.view.get_synchronized_status()?.next_version.0.checked_sub(1).map(Version) else {
         return Err(Failure::new(ErrorCode::UnknownVersion, "no version is published yet"));
     };
-    let latest = api.tables.get_announced_version().filter(|latest| latest.record.version >= published);
-    latest.ok_or_else(|| {
-        Failure::new(ErrorCode::Unavailable, format!("this worker has not received version {published}"))
-    })
+    Ok((*api.model_recorder.require_version(published).await?.version).clone())
 }
 
 async fn find_version(api: &PhoneApi, version: Version) -> Result<SignedVersion, Failure> {
     let not_found =
         || Failure::new(ErrorCode::NotFound, format!("version {version} is not published, or is past its retention"));
-    api.ingest.get_signed_version(version).await?.ok_or_else(not_found)
+    let signed = api.ingest.get_signed_version(version).await?.ok_or_else(not_found)?;
+    api.model_recorder.require_version(version).await.map(|_| signed)
 }
 
 /// Rounds and versions are far below 2^63, so adding 1 cannot overflow.

@@ -29,15 +29,17 @@ pub(crate) struct LedgerRecorder {
     /// What would survive a loss of power. It is `None` until this process has written the file, because one that an
     /// earlier process left may not be synced.
     durable: watch::Sender<Option<LedgerRecord>>,
-    /// Whether the file has been read, so that the worker may register.
-    is_loaded: watch::Sender<bool>,
+    /// The height of the latest block on the disk, or 0. It is `None` until the file has been read, after which the worker
+    /// may register.
+    durable_height: watch::Sender<Option<u64>>,
 }
 
 impl LedgerRecorder {
     /// Reads the file, and then writes each later record, including those in the primary's statuses.
     pub(super) async fn run(self: Arc<Self>, store: Arc<BlobStore>, view: Arc<View>) -> Result<()> {
-        self.merge_record(&read_record(&store).await);
-        self.is_loaded.send_replace(true);
+        let stored = read_record(&store).await;
+        self.merge_record(&stored);
+        self.set_durable_height(&stored);
         let follow_statuses = async {
             loop {
                 let status = view.wait_for_status(|status| !self.latest.borrow().covers(&status.ledger_record)).await;
@@ -52,8 +54,13 @@ impl LedgerRecorder {
 
     /// Returns the record once the file has been read.
     pub(super) async fn get_record(&self) -> LedgerRecord {
-        wait_for_value(&self.is_loaded, |is_loaded| is_loaded.then_some(())).await;
+        self.wait_for_durable_height(0).await;
         self.latest.borrow().clone()
+    }
+
+    /// Returns once the disk has a block of at least `min_height`.
+    pub(super) async fn wait_for_durable_height(&self, min_height: u64) {
+        wait_for_value(&self.durable_height, |height| (*height >= Some(min_height)).then_some(())).await
     }
 
     /// Returns the latest known block of the term of `block`, whose record covers `block` too.
@@ -80,6 +87,10 @@ impl LedgerRecorder {
         self.latest.send_modify(|latest| latest.merge(record));
     }
 
+    fn set_durable_height(&self, record: &LedgerRecord) {
+        self.durable_height.send_replace(Some(record.acked_blocks.get_latest().map_or(0, |block| block.height)));
+    }
+
     async fn write_records(&self, store: &BlobStore) -> Result<()> {
         loop {
             let durable = self.durable.borrow().clone();
@@ -89,7 +100,10 @@ impl LedgerRecorder {
             let bytes = [&content[..], &hash_bytes(&content).0].concat();
             if store.write_file(LEDGER_RECORD_FILE.into(), bytes.into()).await.is_err() {
                 sleep(TIMING.report_interval).await;
-            } else if self.durable.send_replace(Some(record)).is_none() && store.has_ledger_record_v1() {
+                continue;
+            }
+            self.set_durable_height(&record);
+            if self.durable.send_replace(Some(record)).is_none() && store.has_ledger_record_v1() {
                 // A file that stays is merged again at the next start.
                 _ = store.get_disk().remove_file(LEDGER_RECORD_V1_FILE.into()).await;
             }

@@ -198,6 +198,7 @@ pub(crate) struct Shared {
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
     recorder: Arc<LedgerRecorder>,
+    model_recorder: Arc<ModelRecorder>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     admission: Arc<AdmissionControl>,
@@ -256,7 +257,7 @@ impl Shared {
         let (view, events) = (Arc::<View>::default(), Arc::<EventQueue>::default());
         let metrics = Arc::new(WorkerMetrics::new(&monitor));
         let network = Arc::new(Network::new(identity.clone(), view.clone(), metrics.clone(), client.clone()));
-        let clock = Arc::<Clock>::default();
+        let (clock, recorder) = (Arc::<Clock>::default(), Arc::<LedgerRecorder>::default());
         let uplink = Arc::new(Uplink::new(primary, network.clone(), identity.id));
         let endpoints = &identity.deployment.get_profile(identity.party).endpoints;
         Self {
@@ -271,7 +272,8 @@ impl Shared {
             view,
             events,
             releases: Arc::default(),
-            recorder: Arc::default(),
+            model_recorder: Arc::new(ModelRecorder::new(identity.clone(), network.clone(), recorder.clone())),
+            recorder,
             admission: Arc::default(),
             limit_tracker: None,
             endpoint_monitor: Arc::new(EndpointMonitor::new(endpoints, &identity.info.url)),
@@ -318,8 +320,7 @@ impl Worker {
         let network = shared.network.clone();
         let storage = Arc::new(Storage::new(shared, network.clone(), store));
         let page_store = Arc::new(PageStore::new(shared, storage.store.clone()));
-        let model_recorder = Arc::<ModelRecorder>::default();
-        let pipeline = Pipeline::new(shared, storage.clone(), model_recorder.clone());
+        let pipeline = Pipeline::new(shared, storage.clone());
         let components = pipeline.start_components(None);
         let https_router = pipeline.create_https_router();
         let forwarder = shared.uplink.forwarder.clone();
@@ -329,7 +330,7 @@ impl Worker {
                     Ok(primary.handle_proxy_call(call).await)
                 }))
                 .merge(route(&shared.recorder, LedgerRecorder::handle_store_record))
-                .merge(route(&model_recorder, ModelRecorder::handle_get_model))
+                .merge(shared.model_recorder.create_router())
                 .merge(network.create_router())
                 .merge(storage.create_router())
                 .merge(page_store.create_router())
@@ -345,6 +346,7 @@ impl Worker {
         let mut loops = JoinSet::new();
         loops.spawn(shared.releases.clone().open(storage.store.clone()));
         loops.spawn(shared.recorder.clone().run(storage.store.clone(), shared.view.clone()));
+        loops.spawn(shared.model_recorder.clone().run(storage.store.clone()));
         loops.spawn(pipeline.run(components));
         loops.spawn(run_gateway(forwarder, shared.view.clone()));
         loops.spawn(SelfTest::new(shared, storage.store.clone()).run());

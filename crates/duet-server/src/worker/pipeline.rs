@@ -8,8 +8,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::response::IntoResponse;
 use duet_control::ModelLocations;
-use duet_protocol::Party;
 use duet_protocol::http::{ErrorCode, UPLOAD_PATH};
+use duet_protocol::{Party, Version};
 use duet_transport::Router;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,7 +31,6 @@ use crate::Failure;
 pub(super) struct Pipeline {
     shared: Shared,
     storage: Arc<Storage>,
-    model_recorder: Arc<ModelRecorder>,
     pacer: Arc<PhonePacer>,
     rpc_router: watch::Sender<Router>,
     https_router: watch::Sender<axum::Router>,
@@ -45,11 +44,10 @@ pub(super) struct Components {
 }
 
 impl Pipeline {
-    pub(super) fn new(shared: &Shared, storage: Arc<Storage>, model_recorder: Arc<ModelRecorder>) -> Self {
+    pub(super) fn new(shared: &Shared, storage: Arc<Storage>) -> Self {
         Self {
             shared: shared.clone(),
             storage,
-            model_recorder,
             pacer: Arc::new(PhonePacer::new(shared)),
             rpc_router: watch::Sender::default(),
             https_router: watch::Sender::default(),
@@ -96,7 +94,7 @@ impl Pipeline {
         drop(self.https_router.send_replace(Arc::new(api).create_router()));
 
         let mut loops = JoinSet::new();
-        loops.spawn(self.model_recorder.clone().run(shared.identity.clone(), storage.store.clone(), tables.clone()));
+        loops.spawn(announce_versions(shared.model_recorder.clone(), tables.clone()));
         loops.spawn(session.clone().run_sessions());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
@@ -140,6 +138,16 @@ impl Pipeline {
             self.shared = self.shared.with_geometry(geometry)?;
             components = self.start_components(Some(locations));
         }
+    }
+}
+
+/// Announces each version in `tables` once it is recorded.
+async fn announce_versions(recorder: Arc<ModelRecorder>, tables: Arc<ServingTables>) -> Result<()> {
+    let mut min_version = Version(0);
+    loop {
+        let locations = recorder.wait_for_version(min_version).await;
+        min_version = Version(locations.version.record.version.0 + 1);
+        tables.announce_version(locations);
     }
 }
 

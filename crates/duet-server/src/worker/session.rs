@@ -24,6 +24,7 @@ use super::events::EventQueue;
 use super::fetch::ServingTables;
 use super::keyring::Keyring;
 use super::ledger_record::LedgerRecorder;
+use super::model_record::ModelRecorder;
 use super::network::Network;
 use super::pacing::PhonePacer;
 use super::release_log::ReleaseLog;
@@ -45,6 +46,7 @@ pub(crate) struct PrimarySession {
     keyring: Arc<Keyring>,
     releases: Arc<ReleaseLog>,
     recorder: Arc<LedgerRecorder>,
+    model_recorder: Arc<ModelRecorder>,
     view: Arc<View>,
     events: Arc<EventQueue>,
     metrics: Arc<WorkerMetrics>,
@@ -79,6 +81,7 @@ impl PrimarySession {
             keyring: shared.keyring.clone(),
             releases: shared.releases.clone(),
             recorder: shared.recorder.clone(),
+            model_recorder: shared.model_recorder.clone(),
             view: shared.view.clone(),
             events: shared.events.clone(),
             metrics: shared.metrics.clone(),
@@ -208,7 +211,7 @@ impl PrimarySession {
                     WorkerCommand::SetPeerDirectory(directory) => _ = self.view.peer_directory.send_replace(directory),
                     WorkerCommand::SetPlan(plan) => self.set_plan(plan),
                     WorkerCommand::RecordRelease(release) => _ = self.releases.admit_release(release),
-                    WorkerCommand::LoadModel(command) => self.tables.announce_version(command),
+                    WorkerCommand::LoadModel(command) => self.model_recorder.receive_version(command),
                     WorkerCommand::SetPasses(passes) => self.aggregator.set_passes(passes),
                     WorkerCommand::Aggregate(command) => self.aggregator.handle_command(command),
                     WorkerCommand::Run(task) => self.start_task(task, None),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::{Abandonment, BlobId, LostFiles};
-use duet_protocol::Party;
+use duet_protocol::{Party, Version};
 use duet_server::api::LostData;
 use duet_server::embedded::format_blob_name;
 use duet_server::{Admin, Approval, CosignedChange};
@@ -16,7 +16,10 @@ use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 
 use crate::checkers::SharedCheckers;
-use crate::scenario::{Options, Scenario};
+use crate::disk::DiskMode;
+use crate::hung_disks::get_next_version;
+use crate::pending_block::start_fetch;
+use crate::scenario::{Options, Scenario, assert_within_limit};
 use crate::system::get_time;
 use crate::topology::{NodeId, PARTIES, Topology, choose, draw_duration};
 use crate::trace::{self, Report, count_occurrence, print_line};
@@ -77,6 +80,27 @@ fn builds_of_intact_shards_continue_after_another_shard_is_abandoned() {
         // A build that keeps asking for a total of the first pass causes at least 60.
         let failure_count = report.occurrences.get("a sum has failed").copied().unwrap_or(0);
         assert!(failure_count < 20, "{failure_count} sums failed with seed {seed}");
+    });
+}
+
+/// From the moment of a publication, no worker can write a file. In the control the helper's workers can, and their records
+/// let the leader's workers serve the version.
+#[test]
+fn a_version_is_served_only_once_workers_have_recorded_it() {
+    assert_within_limit("versions served without a record, or withheld despite one", 0, |directory, has_trigger| {
+        let mut scenario = Scenario::start(directory, Options::default());
+        scenario.run_for(10);
+        let version = get_next_version(&scenario);
+        while get_next_version(&scenario) == version {
+            scenario.run_until(get_time() + Duration::from_millis(5));
+        }
+        for party in PARTIES.into_iter().filter(|party| has_trigger || *party == Party::Leader) {
+            scenario.set_disk_mode(&scenario.list_workers(party), DiskMode::NoInodes);
+        }
+        start_fetch(&scenario, 100, Version(version));
+        scenario.run_for(5);
+        let is_served = scenario.world.checkers.lock().models.fetched_version >= Version(version);
+        u64::from(is_served == has_trigger)
     });
 }
 

@@ -332,7 +332,7 @@ fn measure_fetch_seconds(scenario: &mut Scenario, min_version: Version) -> u64 {
     seconds
 }
 
-fn start_fetch(scenario: &Scenario, phone_index: usize, min_version: Version) -> JoinHandle<Version> {
+pub fn start_fetch(scenario: &Scenario, phone_index: usize, min_version: Version) -> JoinHandle<Version> {
     let process = scenario.world.nodes[&NodeId::new(Party::Leader, Role::Admin, 0)].process.as_ref().unwrap();
     process.runtime.spawn(create_phone(scenario, phone_index).fetch_once(min_version))
 }

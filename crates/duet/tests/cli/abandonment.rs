@@ -10,11 +10,13 @@ use duet_config::get_party_name;
 use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
 use duet_model::{COUNT_LANE, Rule, TrackStatus};
 use duet_protocol::{OutcomeQuery, Party, Request, Round};
+use duet_server::embedded::MODEL_RECORD_FILE;
 use rand::SeedableRng;
 use tempfile::TempDir;
 
 use crate::old_ledgers::{
     RECORD_DELAY, back_up_nodes, kill_nodes, list_nodes, open_phones, restore_nodes, start_nodes, wait_for_status,
+    wipe_nodes,
 };
 use crate::support::phones::Phones;
 use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster_with, wait_until};
@@ -370,6 +372,35 @@ async fn publication_continues_after_every_replica_of_an_acked_block_is_lost() {
         let report = run_duet(directory, arguments).await;
         assert!(report.contains("abandoned in version 4: the blocks after block"), "{report}");
     }
+}
+
+#[tokio::test]
+async fn the_latest_model_outlasts_the_replacement_of_every_disk_while_blocks_are_lost() {
+    let (directory, cluster) = start_cluster(|options| options.workers_per_operator = 2).await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    let [coordinators, workers] =
+        [NodeRole::Coordinator, NodeRole::Worker].map(|role| list_nodes(&cluster, &PARTIES, role));
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    for expected in [2, 4, 6] {
+        assert_eq!(complete_round(&phones).await, expected);
+    }
+    kill_nodes(&cluster, &coordinators);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    wait_for_output(directory, "abandon", "The deployment continues from version 3.").await;
+    // The leader loses both of its disks at once, so its copies come from the helper.
+    for replaced in [&workers[..2], &workers[2..3], &workers[3..]] {
+        let mut prefixes = vec!["shard-3-0-", "shard-3-1-", "serving-3-0-", "serving-3-1-", MODEL_RECORD_FILE];
+        prefixes.extend((replaced.len() == 1).then_some("list-1-"));
+        wipe_nodes(&cluster, replaced);
+        start_nodes(&cluster, replaced);
+        let is_repaired = async || prefixes.iter().all(|prefix| list_files(replaced, prefix).len() == replaced.len());
+        wait_until("the new disks have their copies", is_repaired).await;
+    }
+    abandon_at_both(directory, "The deployment continues from version 3.").await;
+    assert_eq!(phones.count_updates(Version(5)).await, 6);
 }
 
 /// The leader shows an old ledger and old models, and names the latest block as lost.

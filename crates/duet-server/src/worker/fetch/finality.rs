@@ -19,6 +19,7 @@ use crate::Failure;
 use crate::api::{ConfirmVersion, GetCommittedModel};
 use crate::gateway::Uplink;
 use crate::worker::ledger_record::LedgerRecorder;
+use crate::worker::model_record::ModelRecorder;
 use crate::worker::network::Network;
 use crate::worker::view::{View, wait_for_value};
 use crate::worker::{Identity, Shared, route};
@@ -36,6 +37,7 @@ pub(crate) struct VersionResolver {
     uplink: Arc<Uplink>,
     network: Arc<Network>,
     recorder: Arc<LedgerRecorder>,
+    model_recorder: Arc<ModelRecorder>,
     tables: Arc<ServingTables>,
 }
 
@@ -47,6 +49,7 @@ impl VersionResolver {
             uplink: shared.uplink.clone(),
             network: shared.network.clone(),
             recorder: shared.recorder.clone(),
+            model_recorder: shared.model_recorder.clone(),
             tables,
         }
     }
@@ -87,7 +90,7 @@ impl VersionResolver {
             sleep(ANNOUNCEMENT_TIMEOUT).await;
         }
         tracing::warn!(version = %locations.version.record.version, "loading a version that only the leader has announced");
-        self.tables.announce_version(Arc::new(ModelLocations { holders: Vec::new(), ..locations }));
+        self.model_recorder.receive_version(Arc::new(ModelLocations { holders: Vec::new(), ..locations }));
         Ok(())
     }
 
