@@ -1,6 +1,7 @@
-//! The unit in which workers store old version records.
+//! The unit in which workers store the version records.
 //!
-//! A checkpoint has only the latest 256 records. If each operator adopts one in turn, only the pages hold the others.
+//! A checkpoint has only the latest 256 records. If each operator adopts one in turn, only the pages hold the others. They
+//! also hold the records of lost blocks.
 
 use std::ops::Range;
 

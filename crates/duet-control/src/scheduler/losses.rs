@@ -33,16 +33,15 @@ impl Scheduler {
         let is_lost = |blob: &BlobId| match blob {
             _ if self.is_blob_readable(blob) => false,
             // Under load, the reports of the latest segments are still on their way.
-            BlobId::Segment(_) => self.storage.was_repair_attempted(blob),
-            BlobId::List { round, .. } => chain.get_list(*round).is_none(),
+            BlobId::Segment(_) => self.storage.count_repair_attempts(blob) > 0,
+            BlobId::List { round, .. } => chain.derive_list(*round).is_none(),
+            // The first attempt, which has ended when the second starts, also searches the serving tables.
+            BlobId::ServingShard { .. } => self.storage.count_repair_attempts(blob) > 1,
             _ => true,
         };
         // The last scan has counted the blobs without a copy, and most calls find none.
         let blobs = (self.storage.sum_deficits().unavailable_count > 0).then(|| chain.list_required_blobs());
-        let latest_gap = chain.find_missing_records(Version(u64::MAX));
-        let gaps = std::iter::successors(latest_gap, |gap| chain.find_missing_records(gap.start));
-        let versions = gaps.flat_map(|gap| gap.start.0..gap.end.0);
-        let versions = versions.filter(|version| !chain.is_file_abandoned((FileGroup::Records, *version)));
+        let versions = chain.list_record_gaps().into_iter().flat_map(|gap| gap.start.0..gap.end.0);
         LostFiles::new(blobs.into_iter().flatten().filter(is_lost), versions.map(Version))
     }
 

@@ -33,13 +33,14 @@ pub(super) struct Repair {
     /// The earliest time of the next attempt.
     pub(super) due_time: Duration,
     attempt_time: Option<Duration>,
+    pub(super) attempt_count: u32,
     /// The workers of the latest attempts, oldest first.
     failed_workers: Vec<WorkerId>,
 }
 
 impl Repair {
     pub(super) fn new(defect: Defect, due_time: Duration) -> Self {
-        Self { defect, is_urgent: false, due_time, attempt_time: None, failed_workers: Vec::new() }
+        Self { defect, is_urgent: false, due_time, attempt_time: None, attempt_count: 0, failed_workers: Vec::new() }
     }
 
     pub(super) fn was_attempted(&self) -> bool {
@@ -48,6 +49,7 @@ impl Repair {
 
     fn record_attempt(&mut self, now: Duration, retry_delay: Duration, workers: &[WorkerId]) {
         (self.attempt_time, self.due_time) = (Some(now), now + retry_delay);
+        self.attempt_count = self.attempt_count.saturating_add(1);
         self.failed_workers.retain(|worker| !workers.contains(worker));
         self.failed_workers.extend(workers);
         self.failed_workers.drain(..self.failed_workers.len().saturating_sub(MAX_FAILED_WORKER_COUNT));

@@ -103,9 +103,9 @@ impl Storage {
         })
     }
 
-    /// Returns whether a worker has been told to restore `blob` since it last had all its copies.
-    pub(super) fn was_repair_attempted(&self, blob: &BlobId) -> bool {
-        self.repairs.get(blob).is_some_and(Repair::was_attempted)
+    /// Returns how often workers have been told to restore `blob` since it last had all its copies.
+    pub(super) fn count_repair_attempts(&self, blob: &BlobId) -> u32 {
+        self.repairs.get(blob).map_or(0, |repair| repair.attempt_count)
     }
 
     pub(super) fn is_repair_expected(&self) -> bool {

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use duet_protocol::{
-    Digest, FileGroup, Geometry, IndexSet, ListSummary, Loss, Parameters, Round, UpdateOrigin, Version,
+    Digest, FileGroup, Geometry, IndexSet, ListSummary, Loss, Parameters, Round, UpdateOrigin, Version, VersionRecord,
 };
 
 use super::round_size::compute_min_round_size;
 use super::summary::{Summary, extend_round_hash};
 use super::{Chain, ScheduledChange};
 use crate::abandonment::MAX_RANGE_COUNT;
-use crate::{Abandonment, Batch, CosignedChange, LedgerError, LostBlocks, LostFiles, SegmentId, SignedModel};
+use crate::{Abandonment, Batch, CosignedChange, LedgerError, LostBlocks, LostFiles, Rules, SegmentId, SignedModel};
 
 /// The block after abandoned ones has the next multiple of this height, which no lost block can have reached.
 const HEIGHT_STEP: u64 = 1_000_000_000;
@@ -236,12 +236,9 @@ impl Execution<'_> {
         let (height, next_version) = (self.chain.get_height(), self.chain.get_next_version());
         let later_model = (model.get_version() >= next_version).then(|| model.clone());
         let end_round = Round(end_round.0.max(self.summary.counters.open_round.0 + 1));
-        // The lost blocks may have applied the change that this chain has scheduled.
-        (self.summary.extension.changes.scheduled, self.summary.extension_v4.later_parameters) = (None, None);
         let latest = later_model.as_ref().map(SignedModel::get_record);
         let latest = latest.or(self.chain.get_latest_version().map(|signed| &signed.record));
-        self.summary.extension.changes.parameters = latest.and_then(|record| record.changes.parameters);
-        self.summary.extension_v4.catalog.resume_from_record(latest.and_then(|record| record.catalog));
+        self.discard_published_changes(latest);
         later_model.iter().for_each(|model| self.resume_from_model(model));
         let first_round = self.summary.counters.get_oldest_unpublished_round();
         self.record_loss(first_round, Loss::Blocks { height, next_version, acked_height: block.height });
@@ -257,12 +254,33 @@ impl Execution<'_> {
         later_model
     }
 
+    /// Ends the scheduled change and catalog update if the lost blocks have published them up to `latest`. Otherwise they stay,
+    /// and a round that they already have is void of uploads. Before [`Rules::V5`] neither stays.
+    fn discard_published_changes(&mut self, latest: Option<&VersionRecord>) {
+        let Summary { rules, extension, extension_v4, .. } = &mut *self.summary;
+        let own = self.chain.get_latest_version().map(|signed| &signed.record);
+        let is_unpublished = |round: Round| latest.is_none_or(|record| record.version < round.get_output_version());
+        let [own_count, latest_count] =
+            [own, latest].map(|record| record.map_or(0, |record| record.changes.change_count));
+        let keeps_change = extension.changes.scheduled.as_ref().is_some_and(|scheduled| {
+            *rules >= Rules::V5 && own_count == latest_count && scheduled.round.is_none_or(is_unpublished)
+        });
+        if !keeps_change {
+            (extension.changes.scheduled, extension_v4.later_parameters) = (None, None);
+            extension.changes.parameters = latest.and_then(|record| record.changes.parameters);
+        }
+        extension_v4.catalog.scheduled.take_if(|(round, _)| *rules < Rules::V5 || !is_unpublished(*round));
+        extension_v4.catalog.resume_from_record(latest.and_then(|record| record.catalog));
+    }
+
     fn resume_from_model(&mut self, model: &SignedModel) {
         let (record, Summary { counters, extension, extension_v4, .. }) = (model.get_record(), &mut *self.summary);
         (counters.next_version, counters.record_hash) = (Version(record.version.0 + 1), record.compute_hash());
         extension.changes.count = extension.changes.count.max(record.changes.change_count);
         extension.round_sizes.record_round(record.list.upload_count);
-        if let Some((retention, parameters)) = extension_v4.retention.as_mut().zip(record.changes.parameters) {
+        // A scheduled change is later than the record, and its retention is already in force.
+        let parameters = record.changes.parameters.filter(|_| extension.changes.scheduled.is_none());
+        if let Some((retention, parameters)) = extension_v4.retention.as_mut().zip(parameters) {
             retention.apply_options(parameters.options, self.parameters.max_staleness, &self.chain.state);
         }
         let losses = &mut extension_v4.losses;

@@ -38,13 +38,15 @@ impl CatalogState {
         Arc::make_mut(&mut self.recent).retain(|update| update.change.count_removed_rows() == 0);
     }
 
-    /// Forgets the updates that the `published` record lacks, because the blocks after it are abandoned.
+    /// Forgets the updates that are neither scheduled nor in the `published` record, because the blocks after it are abandoned.
     pub(super) fn resume_from_record(&mut self, published: Option<CatalogRecord>) {
         // The numbers of the forgotten updates are not used again, because workers can still hold their parts.
         self.count = self.count.max(published.map_or(0, |record| record.update_count));
         let last_version = published.map_or(Version(0), |record| record.last_version);
-        Arc::make_mut(&mut self.recent).retain(|update| update.round.get_output_version() <= last_version);
-        self.scheduled = None;
+        let scheduled_round = self.scheduled.as_ref().map(|(round, _)| *round);
+        Arc::make_mut(&mut self.recent).retain(|update| {
+            update.round.get_output_version() <= last_version || Some(update.round) == scheduled_round
+        });
     }
 }
 

@@ -1,19 +1,25 @@
 //! An administrator's calls for data of which no copy is left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use duet_dpf::Row;
 use duet_ledger::{Abandonment, BlobId, CosignedChange, LostFiles};
-use duet_protocol::{UpdateOrigin, UpdatePart, Version, hash_bytes};
+use duet_protocol::{FileGroup, Loss, UpdateOrigin, UpdatePart, Version, hash_bytes};
 
 use super::{Admin, CALL_TIMEOUT, ModelReader, Restore};
-use crate::api::{FindLostData, GetOperatorUpdates, LostData};
+use crate::api::{FindLostData, GetOperatorUpdates, IsFileAbandoned, LostData, PreviewAbandonment};
 
 impl Admin {
     /// Returns what the running nodes of both operators lack, if anything.
     pub async fn find_lost_data(&self) -> Result<Option<LostData>> {
         Ok(self.primary.call_with_retry(FindLostData { skips_new_primary: false }, CALL_TIMEOUT).await?)
+    }
+
+    /// Executes `abandonment` on a copy of the ledger. Returns each loss with the version whose record would list it.
+    pub async fn preview_abandonment(&self, abandonment: Abandonment) -> Result<Vec<(Version, Loss)>> {
+        Ok(self.primary.call_with_retry(PreviewAbandonment { abandonment }, CALL_TIMEOUT).await?)
     }
 
     /// Returns the change that abandons `files`, for [`Admin::approve_restore`]. `shards` holds the index and the new rows of
@@ -40,7 +46,9 @@ impl Admin {
     pub async fn download_removed_rows(&self, index: u32) -> Result<Vec<u32>> {
         let latest = self.list_retained_models().await?.pop().context("no version is published yet")?.version;
         let (reader, range) = (self.open_model(latest).await?, self.deployment.get_geometry().get_shard_rows(index));
-        if reader.get_record().catalog.is_none() {
+        // An imported version 0 can have removed rows too.
+        if reader.get_record().catalog.is_none() && self.deployment.get_first_parameters().initial_model_hash.is_none()
+        {
             return Ok(Vec::new());
         }
         if let Ok(rows) = reader.list_removed_rows(range.clone()).await {
@@ -61,19 +69,41 @@ impl Admin {
         Ok(rows)
     }
 
-    /// Returns the rows of each shard in `indices` from the newest retained version of which it can be read, with that version.
-    pub async fn download_latest_shards(&self, indices: &[u32]) -> Result<Vec<(Version, Vec<Row>)>> {
-        let mut shards = vec![None; indices.len()];
+    /// Returns a reader of the newest retained version that has the shard of each of `indices`, if any has. Only a file that
+    /// is in `lost` or abandoned rules out a version, so both operators find the same, and a failed read selects no older one.
+    pub async fn find_newest_sources(
+        &self,
+        indices: &BTreeSet<u32>,
+        lost: &LostFiles,
+    ) -> Result<BTreeMap<u32, ModelReader>> {
+        let mut sources = BTreeMap::new();
         for model in self.list_retained_models().await?.into_iter().rev() {
-            let Ok(reader) = self.open_model(model.version).await.map(ModelReader::undo_marked_changes) else {
-                continue;
-            };
-            for (shard, &index) in shards.iter_mut().zip(indices).filter(|(shard, _)| shard.is_none()) {
-                let rows = reader.read_rows(self.deployment.get_geometry().get_shard_rows(index)).await;
-                *shard = rows.ok().map(|rows| (model.version, rows));
+            if sources.len() == indices.len() {
+                break;
+            }
+            let reader = self.open_model(model.version).await?.undo_marked_changes();
+            for &index in indices {
+                let rows = self.deployment.get_geometry().get_shard_rows(index);
+                if !sources.contains_key(&index) && self.has_rows(&reader, rows, lost).await? {
+                    sources.insert(index, reader.clone());
+                }
             }
         }
-        let describe = |index| format!("no retained version has a readable copy of shard {index}");
-        shards.into_iter().zip(indices).map(|(shard, index)| shard.with_context(|| describe(index))).collect()
+        Ok(sources)
+    }
+
+    /// Returns whether no file from which `reader` reads `rows` is in `lost` or abandoned.
+    async fn has_rows(&self, reader: &ModelReader, rows: Range<u32>, lost: &LostFiles) -> Result<bool> {
+        let version = reader.get_record().version;
+        let groups = [FileGroup::Shards(version), FileGroup::UpdateParts(UpdateOrigin::Reversal(version))];
+        for file in reader.get_geometry().find_shards(rows).flat_map(|index| groups.map(|group| (group, index.into())))
+        {
+            if lost.others.contains(file)
+                || self.primary.call_with_retry(IsFileAbandoned { file }, CALL_TIMEOUT).await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

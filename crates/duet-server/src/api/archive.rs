@@ -11,7 +11,7 @@ use super::method::{ADMIN, COORDINATOR, PEER_COORDINATOR, PEER_WORKER, WORKER, d
 use crate::record_page::RecordPage;
 
 define_methods! {
-    /// Returns the list of a round that is sealed or was published recently.
+    /// Returns the list of a round that is sealed, was published recently, or has no upload.
     Primary ReadList { round: Round } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns a published version whose list is retained. It fails if no running node has the record of one.
     Primary GetVersion { version: Version } -> Option<SignedVersion>, callers: [WORKER, ADMIN];
@@ -22,9 +22,9 @@ define_methods! {
     /// Returns some of the latest models before `end` that are not in `known_versions`, newest first.
     Primary GetModels { end: Version, known_versions: BTreeSet<Version> } -> Vec<SignedModel>,
         callers: [PEER_COORDINATOR], bulk: true;
-    /// Returns the first retained page, and the complete pages whose last record this ledger has.
+    /// Returns the first retained page, and the pages of which this ledger has a record.
     Primary ListRecordPages {} -> (RecordPage, BTreeSet<RecordPage>), callers: [WORKER];
-    /// Returns the records of `page`, newest first, up to the first that this ledger lacks.
+    /// Returns this ledger's records of `page` that cannot be voided, newest first.
     Primary GetRecordPage { page: RecordPage } -> Vec<Arc<SignedVersion>>, callers: [WORKER];
     /// Helper: signs what it retained before the upgrade to a co-signed retention.
     Primary SignRetention {} -> Signed<RetentionState>, callers: [PEER_COORDINATOR];

@@ -28,6 +28,8 @@ define_methods! {
         -> Result<(duet_control::ModelLocations, Option<duet_ledger::AckedBlock>), Failure>, callers: [PEER_WORKER];
     /// Returns a serving shard of the version that this worker is loading, once it has the shard.
     Worker ReadServingShard { version: Version, shard_index: u32 } -> Payload, callers: [WORKER, PEER_WORKER], bulk: true;
+    /// Returns a serving shard from a complete table of `version`, if this worker has one.
+    Worker ReadLoadedShard { version: Version, shard_index: u32 } -> Option<Payload>, callers: [WORKER], bulk: true;
     /// Returns the widths of this worker's newest serving table, or `None` if for a while that stays older than `min_version`
     /// or of another range.
     Worker ReadWidths { min_version: Version, range: RangeId } -> Option<VersionWidths>, callers: [WORKER], bulk: true;

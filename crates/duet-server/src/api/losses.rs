@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{AckedBlock, FileId, LostBlocks, LostFiles, SignedModel};
-use duet_protocol::Round;
+use duet_ledger::{Abandonment, AckedBlock, FileId, LostBlocks, LostFiles, SignedModel};
+use duet_protocol::{Loss, Round, Version};
 
 use super::method::{ADMIN, PEER_COORDINATOR, WORKER, define_methods};
 
@@ -12,10 +12,12 @@ define_methods! {
     /// Returns what the running nodes of both operators lack, if anything. If `skips_new_primary`, it returns `None` instead
     /// of waiting for a new primary's workers and first block.
     Primary FindLostData { skips_new_primary: bool } -> Option<LostData>, callers: [ADMIN], bulk: true;
+    /// Returns what `abandonment` would give up now, each loss with the version whose record would list it.
+    Primary PreviewAbandonment { abandonment: Abandonment } -> Vec<(Version, Loss)>, callers: [ADMIN], bulk: true;
     /// Returns what this operator's running nodes lack.
     Primary GetLossReport {} -> LossReport, callers: [PEER_COORDINATOR], bulk: true;
     /// Returns whether both operators have abandoned a file.
-    Primary IsFileAbandoned { file: FileId } -> bool, callers: [WORKER];
+    Primary IsFileAbandoned { file: FileId } -> bool, callers: [WORKER, ADMIN];
 }
 
 /// What the administrators can abandon.
@@ -34,7 +36,7 @@ pub enum LossReport {
     Files {
         /// The required files without a readable copy.
         lost: LostFiles,
-        /// The files that its administrator's pending approval abandons.
+        /// The files that its administrator's pending approval abandons, unless that is obsolete.
         approved: Option<LostFiles>,
     },
     /// Its ledger lacks a block that a worker has recorded.

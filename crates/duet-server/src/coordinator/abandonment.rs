@@ -7,12 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use duet_control::TIMING;
 use duet_ledger::{Abandonment, Approval, BlockBody, Command, LostBlocks, LostFiles, SignedModel};
-use duet_protocol::Version;
+use duet_protocol::{FileGroup, Loss, Version};
 
 pub(super) use self::later_model::LaterModel;
-use super::record_pages::PageSearch;
 use super::term::PrimaryState;
-use crate::api::{FindLostData, GetLossReport, IsFileAbandoned, LossReport, LostData};
+use crate::api::{FindLostData, GetLossReport, IsFileAbandoned, LossReport, LostData, PreviewAbandonment};
 
 impl PrimaryState {
     pub(super) async fn handle_is_file_abandoned(self: Arc<Self>, request: IsFileAbandoned) -> Result<bool> {
@@ -21,6 +20,13 @@ impl PrimaryState {
 
     pub(super) async fn handle_get_loss_report(self: Arc<Self>, _: GetLossReport) -> Result<LossReport> {
         self.create_loss_report().await
+    }
+
+    pub(super) async fn handle_preview_abandonment(
+        self: Arc<Self>,
+        request: PreviewAbandonment,
+    ) -> Result<Vec<(Version, Loss)>> {
+        Ok(self.coordinator.read_chain(|chain| chain.preview_abandonment(&request.abandonment))?)
     }
 
     /// Returns the files that the other administrator has approved, if any, because the retention changes the lost ones.
@@ -56,7 +62,9 @@ impl PrimaryState {
         self.wait_for_worker_records().await?;
         match abandonment {
             Abandonment::Files { files, .. } => {
-                self.restore_record_pages(&mut PageSearch::default()).await;
+                if files.others.get_groups().contains_key(&FileGroup::Records) {
+                    self.restore_record_pages().await.context("nothing is abandoned")?;
+                }
                 check_peer_files(files, self.request_peer_report().await?)?;
             }
             Abandonment::Blocks(blocks) => {
@@ -125,13 +133,22 @@ impl PrimaryState {
             return Ok(LossReport::Blocks { block, latest: model.zip(end_round) });
         }
         self.wait_until_synchronized().await?;
+        // A worker that does not answer prevents an approval in `check_losses`, but not the report.
+        _ = self.restore_record_pages().await;
         let (scheduler, cosigner) = (self.scheduler.lock(), self.cosigner.lock());
-        Ok(self.coordinator.read_chain(|chain| LossReport::Files {
-            lost: scheduler.list_lost_files(chain),
-            approved: match cosigner.get_approval(chain).and_then(|approval| approval.get_abandonment()) {
-                Some(Abandonment::Files { files, .. }) => Some(files.clone()),
-                _ => None,
-            },
+        Ok(self.coordinator.read_chain(|chain| {
+            let approved = cosigner.get_approval(chain).and_then(|approval| approval.get_abandonment());
+            let is_valid = |abandonment: &&Abandonment| {
+                chain.check_abandonment(abandonment).is_ok()
+                    && scheduler.find_contradiction(chain, abandonment).is_none()
+            };
+            LossReport::Files {
+                lost: scheduler.list_lost_files(chain),
+                approved: match approved.filter(is_valid) {
+                    Some(Abandonment::Files { files, .. }) => Some(files.clone()),
+                    _ => None,
+                },
+            }
         }))
     }
 }

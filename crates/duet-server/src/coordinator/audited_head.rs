@@ -57,7 +57,7 @@ impl PrimaryState {
     /// extend that chain to any height, but it gains no version, because the scheduler sums no audited round.
     pub(super) fn check_audited_head(&self, command: &Command) -> Result<()> {
         let (height, next_version) = match command {
-            Command::Adopt(checkpoint) => (checkpoint.get_height(), checkpoint.get_next_version()),
+            Command::Adopt(checkpoint) => (checkpoint.get_next_height() - 1, checkpoint.get_next_version()),
             Command::Append(_) | Command::Commit(_) => {
                 self.coordinator.read_chain(|chain| (chain.get_next_height() - 1, chain.get_next_version()))
             }

@@ -8,7 +8,6 @@ use duet_control::TIMING;
 use duet_ledger::{Command, SignedModel};
 use duet_protocol::{SignedVersion, Version};
 
-use super::record_pages::PageSearch;
 use super::term::PrimaryState;
 use crate::api::{GetModels, GetRecords};
 
@@ -20,14 +19,15 @@ impl PrimaryState {
     pub(super) async fn run_backfill(&self) {
         // An upgraded ledger does not yet know which versions only the other operator has kept.
         self.wait_for_retention().await;
-        let mut page_search = PageSearch::default();
         let mut has_backfilled_models = false;
         loop {
             tokio::time::sleep(SEARCH_INTERVAL).await;
             if let Err(error) = self.backfill_records(CALL_TIMEOUT).await {
                 tracing::warn!(error = format!("{error:#}"), "cannot copy old records from the other operator");
             }
-            self.restore_record_pages(&mut page_search).await;
+            if let Err(error) = self.restore_record_pages().await {
+                tracing::warn!(error = format!("{error:#}"), "cannot copy old records from a worker");
+            }
             if !has_backfilled_models && self.is_synchronized() {
                 match self.backfill_models().await {
                     Ok(()) => has_backfilled_models = true,

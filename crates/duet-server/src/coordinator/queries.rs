@@ -140,7 +140,7 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_read_list(self: Arc<Self>, request: ReadList) -> Result<Option<Payload>> {
-        let list = self.coordinator.read_chain(|chain| chain.get_list(request.round).cloned());
+        let list = self.coordinator.read_chain(|chain| chain.derive_list(request.round));
         Ok(list.map(|list| encode_list(&list).into()))
     }
 

@@ -31,11 +31,12 @@ impl PrimaryState {
     ) -> Result<(RecordPage, BTreeSet<RecordPage>)> {
         Ok(self.coordinator.read_chain(|chain| {
             let first = RecordPage::from_version(chain.get_first_recorded_version());
-            // The latest version can still be voided, so its page is not complete.
-            let end = RecordPage::from_version(Version(chain.get_next_version().0.saturating_sub(1)));
-            let has_last_record =
-                |page: &RecordPage| chain.get_version(Version(page.get_versions().end.0 - 1)).is_some();
-            (first, (first.0..end.0).map(RecordPage).filter(has_last_record).collect())
+            let last = RecordPage::from_version(chain.get_next_version());
+            let has_record = |page: &RecordPage| {
+                let Range { start, end } = page.get_versions();
+                (start.0..end.0).rev().any(|version| chain.get_version(Version(version)).is_some())
+            };
+            (first, (first.0..=last.0).map(RecordPage).filter(has_record).collect())
         }))
     }
 
@@ -43,20 +44,21 @@ impl PrimaryState {
         self: Arc<Self>,
         request: GetRecordPage,
     ) -> Result<Vec<Arc<SignedVersion>>> {
-        let versions = request.page.get_versions();
-        Ok(self
-            .coordinator
-            .read_chain(|chain| select_predecessors(chain, &versions, chain.list_records(versions.clone()))))
+        let Range { start, end } = request.page.get_versions();
+        let end = self.find_first_voidable_version().map_or(end, |first| first.min(end));
+        Ok(self.coordinator.read_chain(|chain| chain.list_records(start..end)))
     }
 
-    /// Copies the missing records from the workers. Those that no running worker has stay unavailable.
-    pub(super) async fn restore_record_pages(&self, search: &mut PageSearch) {
-        let gap_ends = self.coordinator.read_chain(list_gap_ends);
-        if gap_ends.is_empty() {
-            return;
+    /// Copies the missing records from the workers. Those that no running worker has stay unavailable. Fails if a registered
+    /// worker may have one that was not copied.
+    pub(super) async fn restore_record_pages(&self) -> Result<()> {
+        let mut search = self.page_search.lock().await;
+        let gaps = self.coordinator.read_chain(Chain::list_record_gaps);
+        if gaps.is_empty() {
+            return Ok(());
         }
-        if gap_ends != search.gap_ends {
-            *search = PageSearch { gap_ends, searched_ids: BTreeSet::new() };
+        if !gaps.iter().map(|gap| &gap.end).eq(&search.gap_ends) {
+            *search = PageSearch { gap_ends: gaps.iter().map(|gap| gap.end).collect(), searched_ids: BTreeSet::new() };
         }
         let mut addresses = BTreeMap::from_iter(self.scheduler.lock().list_incarnations());
         addresses.retain(|id, _| !search.searched_ids.contains(id));
@@ -64,34 +66,31 @@ impl PrimaryState {
         let calls = addresses
             .values()
             .map(|address| client.call(Side::Own, address, ListStoredPages {}, TIMING.report_timeout));
-        let replies = join_all(calls).await;
+        let (replies, mut result) = (join_all(calls).await, Ok(()));
         for ((id, address), reply) in addresses.iter().zip(replies) {
             match async { self.copy_stored_pages(address, &reply?).await }.await {
                 Ok(()) => _ = search.searched_ids.insert(*id),
-                Err(error) => {
-                    tracing::warn!(address, error = format!("{error:#}"), "cannot copy old records from a worker")
-                }
+                Err(error) => result = Err(error.context(format!("cannot copy the records of the worker {address}"))),
             }
         }
+        result
     }
 
-    /// Fills each gap from its end, as far as the `pages` of the worker at `address` reach.
+    /// Fills the gaps from the `pages` of the worker at `address`, the latest first.
     async fn copy_stored_pages(&self, address: &str, pages: &BTreeSet<RecordPage>) -> Result<()> {
-        let mut end = pages.last().map_or(Version(0), |page| page.get_versions().end);
-        while let Some(versions) = self.coordinator.read_chain(|chain| chain.find_missing_records(end)) {
-            end = versions.start;
-            let page = RecordPage::from_version(Version(versions.end.0 - 1));
-            if !pages.contains(&page) {
+        let (client, deployment) = (&self.coordinator.client, &self.coordinator.deployment);
+        let gaps = self.coordinator.read_chain(Chain::list_record_gaps);
+        for &page in pages.iter().rev() {
+            let versions = page.get_versions();
+            if !gaps.iter().any(|gap| gap.start < versions.end && versions.start < gap.end) {
                 continue;
             }
-            let stored = self
-                .coordinator
-                .client
-                .call(Side::Own, address, ReadStoredPage { page }, TIMING.report_timeout)
-                .await?;
-            let records = self.coordinator.read_chain(|chain| select_predecessors(chain, &versions, stored));
-            if let Some(oldest) = records.last() {
-                end = oldest.record.version;
+            let mut stored = client.call(Side::Own, address, ReadStoredPage { page }, TIMING.report_timeout).await?;
+            stored.retain(|signed| {
+                gaps.iter().any(|gap| gap.contains(&signed.record.version)) && signed.verify(deployment).is_ok()
+            });
+            let records = self.coordinator.read_chain(|chain| select_linked_records(chain, stored));
+            if !records.is_empty() {
                 self.commit_command(Command::Backfill(records)).await?;
             }
         }
@@ -99,22 +98,19 @@ impl PrimaryState {
     }
 }
 
-fn list_gap_ends(chain: &Chain) -> Vec<Version> {
-    let latest_gap = chain.find_missing_records(Version(u64::MAX));
-    std::iter::successors(latest_gap, |gap| chain.find_missing_records(gap.start)).map(|gap| gap.end).collect()
-}
-
-/// Returns those of `records` in `versions`, newest first, to which the hashes lead from the record of `versions.end`.
-/// Signatures do not suffice, because both operators may have signed a branch that they have since left.
-fn select_predecessors(
-    chain: &Chain,
-    versions: &Range<Version>,
-    records: Vec<Arc<SignedVersion>>,
-) -> Vec<Arc<SignedVersion>> {
-    let mut expected_hash = chain.get_version(versions.end).map(|successor| successor.record.previous_hash);
-    records
-        .into_iter()
-        .filter(|signed| versions.contains(&signed.record.version))
-        .take_while(|signed| expected_hash.replace(signed.record.previous_hash) == Some(signed.record.compute_hash()))
-        .collect()
+/// Returns those of the signed `records`, which are in descending order, whose hash their successor names. Signatures do not
+/// suffice, because both operators may have signed a branch that they have since left. They do before abandoned blocks if the
+/// successor is lost.
+fn select_linked_records(chain: &Chain, records: Vec<Arc<SignedVersion>>) -> Vec<Arc<SignedVersion>> {
+    let mut selected = Vec::<Arc<SignedVersion>>::new();
+    for signed in records {
+        let successor_version = Version(signed.record.version.0 + 1);
+        let successor = selected.last().filter(|last| last.record.version == successor_version);
+        let is_linked = match successor.or(chain.get_version(successor_version)) {
+            Some(successor) => successor.record.previous_hash == signed.record.compute_hash(),
+            None => signed.record.version < chain.get_resumed_version(),
+        };
+        selected.extend(is_linked.then_some(signed));
+    }
+    selected
 }

@@ -15,6 +15,7 @@ use super::Coordinator;
 use super::abandonment::LaterModel;
 use super::acks::AckTracker;
 use super::command_log::CommandLog;
+use super::record_pages::PageSearch;
 use super::sealing_keys::SealingKeyManager;
 use super::sessions::SharedScheduler;
 use super::signaled::Signaled;
@@ -29,6 +30,7 @@ pub(super) struct PrimaryState {
     start_time: Instant,
     pub(super) raft_term: Option<u64>,
     pub(super) term_id: TermId,
+    pub(super) page_search: tokio::sync::Mutex<PageSearch>,
     pub(super) command_log: CommandLog,
     pub(super) scheduler: SharedScheduler,
     pub(super) proposer: SharedProposer,
@@ -52,6 +54,7 @@ impl PrimaryState {
             start_time,
             raft_term,
             term_id: TermId(rand::random()),
+            page_search: Default::default(),
             command_log: CommandLog::new(coordinator.clone()),
             scheduler: SharedScheduler::new(coordinator.clone(), start_time),
             proposer: SharedProposer::new(coordinator.clone(), start_time),

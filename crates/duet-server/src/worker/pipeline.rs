@@ -71,6 +71,7 @@ impl Pipeline {
             network.clone(),
             storage.clone(),
             tables.clone(),
+            loader.clone(),
             aggregator.clone(),
             pacer.clone(),
         ));

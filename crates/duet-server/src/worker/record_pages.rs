@@ -1,17 +1,17 @@
-//! Keeps [pages](crate::record_page) of old version records on this worker's disk.
+//! Keeps [pages](crate::record_page) of the version records on this worker's disk.
 //!
 //! A file holds the encoded records of one page, newest first. The primary verifies them, so the file needs no hash.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::{TIMING, WorkerId};
-use duet_protocol::SignedVersion;
+use duet_protocol::{SignedVersion, Version};
 use duet_transport::{Router, Side};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::storage::disk::is_file_absent;
 use super::storage::store::BlobStore;
@@ -19,13 +19,16 @@ use super::view::View;
 use super::{Shared, route};
 use crate::PrimaryClient;
 use crate::api::{GetRecordPage, ListRecordPages, ListStoredPages, ReadStoredPage};
-use crate::record_page::{RECORDS_PER_PAGE, RecordPage};
+use crate::record_page::RecordPage;
 
 /// Precedes the index in the name of a page's file. The number is the format version.
 pub const RECORD_PAGE_PREFIX: &str = "record-page-v1-";
 /// Bounds the workers that copy pages, and so the primary's load in a large cluster.
 const MAX_HOLDER_COUNT: usize = 16;
-const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+/// The least time between two updates, however fast versions are published.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The further time until an update without a publication.
+const IDLE_UPDATE_DELAY: Duration = Duration::from_secs(4);
 /// Limits a new worker to about 1 MB a second.
 const COPY_DELAY: Duration = Duration::from_millis(50);
 
@@ -52,20 +55,21 @@ impl PageStore {
     pub(super) async fn run(self: Arc<Self>) -> Result<()> {
         let mut scrubbed_page = RecordPage::default();
         loop {
-            self.view
-                .wait_for_status(|status| status.is_synchronized && status.next_version.0 > RECORDS_PER_PAGE)
-                .await;
+            let status =
+                self.view.wait_for_status(|status| status.is_synchronized && status.next_version > Version(0)).await;
             let has_pages = !self.pages.lock().is_empty();
             if (has_pages || self.is_holder())
                 && let Err(error) = self.update_pages(&mut scrubbed_page).await
             {
                 tracing::warn!(error = format!("{error:#}"), "cannot update the pages of old records");
             }
-            sleep(UPDATE_INTERVAL).await;
+            sleep(MIN_UPDATE_INTERVAL).await;
+            let publication = self.view.wait_for_status(|latest| latest.next_version != status.next_version);
+            _ = timeout(IDLE_UPDATE_DELAY, publication).await;
         }
     }
 
-    /// Copies the absent pages, compares the one before `scrubbed_page` with the ledger, and deletes the expired ones.
+    /// Completes the last page, copies the absent ones, compares the one before `scrubbed_page` with the ledger, and deletes the expired ones.
     async fn update_pages(&self, scrubbed_page: &mut RecordPage) -> Result<()> {
         let (first_kept, available) = self.primary.call(ListRecordPages {}, TIMING.query_timeout).await?;
         let stored = self.pages.lock().clone();
@@ -83,7 +87,10 @@ impl PageStore {
         }
         let next_scrubbed = available.range(..*scrubbed_page).next_back().or(available.last());
         *scrubbed_page = next_scrubbed.copied().unwrap_or_default();
-        let mut pages = Vec::from_iter(next_scrubbed.into_iter().chain(available.difference(&stored)).copied());
+        let last_stored = stored.intersection(&available).last();
+        let pages = next_scrubbed.into_iter().chain(available.difference(&stored)).chain(last_stored);
+        let mut pages = Vec::from_iter(pages.copied());
+        pages.dedup();
         while let Some(page) = pages.pop()
             && self.is_holder()
         {
@@ -103,15 +110,21 @@ impl PageStore {
             .any(|id| *id == self.worker_id)
     }
 
-    /// Stores the ledger's records of `page`, unless the file has them. A restored ledger can have fewer than the file.
+    /// Adds the ledger's records of `page` to its file. A restored ledger can lack some that the file has.
     async fn copy_page(&self, page: RecordPage) -> Result<()> {
-        let records = self.primary.call(GetRecordPage { page }, TIMING.query_timeout).await?;
-        match self.read_page(page).await {
-            Ok(stored) if stored.starts_with(&records) => {}
-            Err(error) if records.len() < RECORDS_PER_PAGE as usize => return Err(error),
-            _ => self.store.write_file(format_name(page), borsh::to_vec(&records)?.into()).await?,
+        let (records, versions) =
+            (self.primary.call(GetRecordPage { page }, TIMING.query_timeout).await?, page.get_versions());
+        let stored = match self.read_page(page).await {
+            Err(_) if records.len() as u64 == versions.end.0 - versions.start.0 => Vec::new(),
+            result => result?,
+        };
+        let merged =
+            BTreeMap::from_iter(stored.iter().cloned().chain(records).map(|signed| (signed.record.version, signed)));
+        let merged = Vec::from_iter(merged.range(versions).rev().map(|(_, signed)| signed.clone()));
+        if merged != stored {
+            self.store.write_file(format_name(page), borsh::to_vec(&merged)?.into()).await?;
         }
-        self.pages.lock().extend((!records.is_empty()).then_some(page));
+        self.pages.lock().extend((!merged.is_empty()).then_some(page));
         Ok(())
     }
 

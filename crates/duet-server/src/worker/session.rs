@@ -21,7 +21,7 @@ use super::aggregation::Aggregator;
 use super::compute::Compute;
 use super::endpoints::EndpointMonitor;
 use super::events::EventQueue;
-use super::fetch::ServingTables;
+use super::fetch::{ServingTables, TableLoader};
 use super::keyring::Keyring;
 use super::ledger_record::LedgerRecorder;
 use super::model_record::ModelRecorder;
@@ -58,6 +58,7 @@ pub(crate) struct PrimarySession {
     network: Arc<Network>,
     storage: Arc<Storage>,
     tables: Arc<ServingTables>,
+    loader: Arc<TableLoader>,
     aggregator: Arc<Aggregator>,
     pacer: Arc<PhonePacer>,
     monitor: Monitor,
@@ -72,6 +73,7 @@ impl PrimarySession {
         network: Arc<Network>,
         storage: Arc<Storage>,
         tables: Arc<ServingTables>,
+        loader: Arc<TableLoader>,
         aggregator: Arc<Aggregator>,
         pacer: Arc<PhonePacer>,
     ) -> Self {
@@ -93,6 +95,7 @@ impl PrimarySession {
             network,
             storage,
             tables,
+            loader,
             aggregator,
             pacer,
             monitor: shared.monitor.clone(),
@@ -248,7 +251,7 @@ impl PrimarySession {
 
     async fn run_task(self: Arc<Self>, task: Task, growth: Option<Arc<GrowthInputs>>) {
         let result = match task {
-            Task::Restore(id) => self.storage.restore_blob(id).await,
+            Task::Restore(id) => self.loader.restore_blob(id).await,
             Task::DeleteSurplus(id) => self.storage.delete_surplus_copy(id).await,
             Task::Build { version, index, base } => self.aggregator.run_build((version, index), base, growth).await,
         };

@@ -263,18 +263,21 @@ async fn run_abandonments(
         }
         let (files, indices) = match admin.find_lost_data().await? {
             None => return Ok(()),
-            Some(LostData::Files(files, indices)) => (files, Vec::from_iter(indices)),
+            Some(LostData::Files(files, indices)) => (files, indices),
             Some(LostData::Blocks(blocks)) => {
                 let change = CosignedChange::Abandon(Abandonment::Blocks(blocks).into());
                 return admin.approve_change(Approval { sequence_number: 0, change }).await;
             }
         };
         let get_rows = |index: u32| topology.deployment.get_parameters().get_shard_rows(index);
-        // Rows of ones stand for an export.
-        let shards: Vec<Vec<_>> = match admin.download_latest_shards(&indices).await {
-            Ok(shards) => shards.into_iter().map(|(_, rows)| rows).collect(),
-            Err(_) => indices.iter().map(|index| vec![[1; _]; get_rows(*index).len()]).collect(),
-        };
+        let (sources, mut shards) = (admin.find_newest_sources(&indices, &files).await?, Vec::new());
+        for index in &indices {
+            shards.push(match sources.get(index) {
+                Some(reader) => reader.read_rows(get_rows(*index)).await?,
+                // Rows of ones stand for an export.
+                None => vec![[1; _]; get_rows(*index).len()],
+            });
+        }
         let restore =
             admin.prepare_abandonment(files.clone(), indices.iter().copied().zip(shards.clone()).collect(), &[].into());
         let approval = Approval { sequence_number: status.agreed_count, change: restore.get_change().clone() };

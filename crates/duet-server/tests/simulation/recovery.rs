@@ -2,7 +2,7 @@
 
 use duet_control::Fault;
 use duet_protocol::{Party, Round};
-use duet_server::embedded::{LEDGER_RECORD_FILE, MODEL_RECORD_FILE, RELEASE_FILE_PREFIX};
+use duet_server::embedded::{LEDGER_RECORD_FILE, MODEL_RECORD_FILE, RECORD_PAGE_PREFIX, RELEASE_FILE_PREFIX};
 use duet_transport::Role;
 
 use crate::checkers::Checkers;
@@ -105,6 +105,7 @@ fn find_garbage_file(files: &Files, is_cordoned: bool, is_needed: impl Fn(&str) 
         !is_kept(name)
             && !bases.contains(*name)
             && !name.starts_with(RELEASE_FILE_PREFIX)
+            && !name.starts_with(RECORD_PAGE_PREFIX)
             && ![LEDGER_RECORD_FILE, MODEL_RECORD_FILE].contains(&name.as_str())
     })
 }

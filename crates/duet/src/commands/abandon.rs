@@ -1,17 +1,18 @@
 //! `duet abandon`.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod sources;
+
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use duet_config::files;
 use duet_ledger::Abandonment;
-use duet_model::{LANE_COUNT, Row};
-use duet_protocol::{Deployment, IndexSet, Parameters};
+use duet_protocol::{FileGroup, Loss, Parameters};
 use duet_server::api::{LedgerStatus, LostData};
 use duet_server::{Admin, Approval, CosignedChange};
-use duet_training::model_file::EmbeddingFile;
 
+use self::sources::read_newest_shards;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
 use crate::row_list::parse_selection;
@@ -29,8 +30,7 @@ pub struct Arguments {
     /// Approve the abandonment. Without this, nothing changes
     #[arg(long)]
     approve: bool,
-    /// Take the rows of lost shards from this .safetensors file of `duet model export` [default: the newest retained version
-    /// that has each shard]
+    /// A .safetensors file of `duet model export`. A lost shard takes its rows from it unless a later retained version has them
     #[arg(long, value_name = "FILE")]
     rows_from: Option<PathBuf>,
     /// A list of every removed row, such as 7,100-199, which may be empty. It is required if the files that show which tracks
@@ -61,26 +61,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 (create_approval(&status, change)?, None)
             }
             LostData::Files(files, indices) => {
-                if !files.segments.is_empty() {
-                    println!(
-                        "Their uploads are never applied. If one is in the oldest sealed round, that whole round is void."
-                    );
-                }
                 // The lost shards are those of the latest version, which may precede an agreed growth.
                 let mut parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
                 (parameters.catalog_rows, parameters.options.section_rows) =
                     (geometry.row_count, geometry.section_rows);
                 let admin = admin.with_geometry(geometry)?;
-                let shards = match &arguments.rows_from {
-                    Some(path) if !indices.is_empty() => read_shards(path, &deployment, &parameters, &indices)?,
-                    _ => download_shards(&admin, &indices).await?,
-                };
+                let export_path = arguments.rows_from.as_deref();
+                let shards = read_newest_shards(&admin, &deployment, (&files, &indices), export_path).await?;
                 let removed_rows =
                     find_removed_rows(&admin, &parameters, &indices, arguments.removed_rows_file.as_deref()).await?;
-                let parts = admin.prepare_abandonment(files, indices.into_iter().zip(shards).collect(), &removed_rows);
+                let parts = admin.prepare_abandonment(files, shards, &removed_rows);
                 (create_approval(&status, parts.get_change().clone())?, Some(parts))
             }
         };
+        print_losses(&admin, &approval).await?;
         if !arguments.approve {
             println!(
                 "Start every node whose disk is left. If this is still lost, both operators repeat the command with --approve."
@@ -94,6 +88,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         report_outcome(&admin, &approval).await
     })
+}
+
+/// Prints what the ledger would give up if both operators approved `approval` now, in the words of `duet audit`.
+async fn print_losses(admin: &Admin, approval: &Approval) -> Result<()> {
+    let abandonment = approval.get_abandonment().expect("the approval is of an abandonment");
+    let losses = admin.preview_abandonment(abandonment.clone()).await?;
+    println!("The approval of both operators gives up:");
+    for (version, loss) in &losses {
+        let consequence = match loss {
+            Loss::Files(FileGroup::Records, _) => ", and their lists",
+            Loss::Blocks { .. } => {
+                ", with the models that only they retain, and the changes and catalog updates that they have not published"
+            }
+            _ => "",
+        };
+        println!("  in version {version}: {loss}{consequence}");
+    }
+    if matches!(abandonment, Abandonment::Files { files, replacement } if !files.segments.is_empty() || !replacement.is_empty())
+    {
+        println!(
+            "This is the state now. Uploads that are acked before the second approval can be given up with their round."
+        );
+    }
+    Ok(())
 }
 
 /// Returns the removed rows of the shards with `indices`: from the workers, and where those lack them from the list at `path`.
@@ -123,43 +141,4 @@ async fn find_removed_rows(
         println!("{} tracks of these shards stay removed.", removed_rows.len());
     }
     Ok(removed_rows)
-}
-
-/// Returns the rows of the shards with `indices` from the retained versions.
-async fn download_shards(admin: &Admin, indices: &BTreeSet<u32>) -> Result<Vec<Vec<Row>>> {
-    let indices = Vec::from_iter(indices.iter().copied());
-    let shards = admin.download_latest_shards(&indices).await.context("give --rows-from with an exported model")?;
-    let mut sources = BTreeMap::<_, Vec<u64>>::new();
-    for ((version, _), index) in shards.iter().zip(indices) {
-        sources.entry(*version).or_default().push(index.into());
-    }
-    for (version, indices) in sources {
-        println!("Shards {} return to their rows in version {version}.", IndexSet::from_iter(indices));
-    }
-    Ok(shards.into_iter().map(|(_, rows)| rows).collect())
-}
-
-/// Returns the rows of the shards with `indices` from the export at `path`.
-fn read_shards(
-    path: &Path,
-    deployment: &Deployment,
-    parameters: &Parameters,
-    indices: &BTreeSet<u32>,
-) -> Result<Vec<Vec<Row>>> {
-    let (file, catalog_rows) = (EmbeddingFile::read(path, parameters.catalog_rows)?, parameters.catalog_rows);
-    ensure!(
-        file.is_complete() && file.get_row_count() == catalog_rows as usize,
-        "{} lacks lanes or rows, expected a .safetensors export with catalog_rows={catalog_rows}",
-        path.display()
-    );
-    let read_shard = |index: &u32| {
-        let (range, deployment_id) = (parameters.get_shard_rows(*index), deployment.get_id().to_string());
-        let mut rows = vec![[0; LANE_COUNT]; range.len()];
-        file.write_rows_at(&parameters.learning, Some(&deployment_id), range.start, &mut rows).map(|()| rows)
-    };
-    let shards = indices.iter().map(read_shard).collect::<Result<_>>();
-    let shards = shards.with_context(|| format!("cannot take rows from {}", path.display()))?;
-    let shard_indices = IndexSet::from_iter(indices.iter().copied().map(u64::from));
-    println!("Shards {shard_indices} return to their rows in {}.", path.display());
-    Ok(shards)
 }

@@ -1,6 +1,7 @@
 //! `duet abandon`, after every copy of some data is lost.
 
 mod drill;
+mod surviving_data;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use duet_config::get_party_name;
 use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
 use duet_model::{COUNT_LANE, Rule, TrackStatus};
 use duet_protocol::{OutcomeQuery, Party, Request, Round};
-use duet_server::embedded::MODEL_RECORD_FILE;
+use duet_server::embedded::{MODEL_RECORD_FILE, RECORD_PAGE_PREFIX};
 use rand::SeedableRng;
 use tempfile::TempDir;
 
@@ -18,6 +19,7 @@ use crate::old_ledgers::{
     RECORD_DELAY, back_up_nodes, kill_nodes, list_nodes, open_phones, restore_nodes, start_nodes, wait_for_status,
     wipe_nodes,
 };
+use crate::record_pages::read_page;
 use crate::support::phones::Phones;
 use crate::support::{TEST_TIMEOUT, assert_failure, collect_output, run_duet, start_cluster_with, wait_until};
 
@@ -81,6 +83,15 @@ async fn wait_for_version(cluster: &LocalCluster, version: u64) {
         let description = format!("version {version} is published");
         wait_for_status(cluster, party, &description, |status| status.published_version >= Some(Version(version)))
             .await;
+    }
+}
+
+/// Waits until the first page of every worker has `record_count` records.
+async fn wait_for_stored_records(cluster: &LocalCluster, record_count: usize) {
+    for worker in list_nodes(cluster, &PARTIES, NodeRole::Worker) {
+        let is_stored =
+            async || list_files(&[worker], RECORD_PAGE_PREFIX).iter().any(|path| read_page(path).len() == record_count);
+        wait_until("the worker stores the records", is_stored).await;
     }
 }
 
@@ -305,7 +316,7 @@ async fn empty_ledgers_continue_from_the_workers_alone() {
     let (directory, cluster) = start_cluster(|_| {}).await;
     let (directory, phones) = (directory.path(), open_phones(directory.path()));
     assert_eq!(complete_round(&phones).await, 2);
-    tokio::time::sleep(RECORD_DELAY).await;
+    wait_for_stored_records(&cluster, 2).await;
     cluster.stop_all().unwrap();
     for Node { id, rpc, data_directory, .. } in list_nodes(&cluster, &PARTIES, NodeRole::Coordinator) {
         fs::remove_dir_all(data_directory).unwrap();
@@ -321,9 +332,9 @@ async fn empty_ledgers_continue_from_the_workers_alone() {
     run_duet(directory, "withdraw --config helper/duet.toml").await;
     abandon_at_both(directory, "the uploads of rounds 1 to 2.").await;
     assert_eq!(phones.count_updates(Version(3)).await, 2);
-    abandon_at_both(directory, "the records of versions 0.").await;
+    assert_eq!(run_duet(directory, "abandon --config helper/duet.toml").await, "Nothing is lost.\n");
     assert_eq!(complete_round(&phones).await, 4);
-    run_duet(directory, "audit deployment.json").await;
+    assert!(run_duet(directory, "audit deployment.json").await.contains("versions: 0 to 4"));
 }
 
 #[tokio::test]
@@ -350,6 +361,7 @@ async fn publication_continues_after_every_replica_of_an_acked_block_is_lost() {
     kill_nodes(&cluster, &nodes);
     back_up_nodes(&coordinators, "lost");
     restore_nodes(&coordinators, "old");
+    list_files(&nodes, RECORD_PAGE_PREFIX).into_iter().for_each(|path| fs::remove_file(path).unwrap());
     start_nodes(&cluster, &nodes);
 
     wait_for_output(directory, "status", "or else `duet abandon`").await;

@@ -1,7 +1,7 @@
 //! The workers' copies of the records that a checkpoint omits.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use duet_config::PARTIES;
 use duet_local::{LocalCluster, Node, NodeRole};
@@ -70,14 +70,20 @@ async fn assert_records_return(cluster: &LocalCluster, records: &[SignedVersion]
     }
 }
 
-/// Returns the path of the first page of `worker`, once that exists.
+/// Returns the path of the first page of `worker`, once that is complete.
 async fn wait_for_first_page(worker: &Node) -> PathBuf {
     let find_path = || {
         let entries = fs::read_dir(&worker.data_directory).unwrap();
-        entries.map(|entry| entry.unwrap().path().join(format!("{RECORD_PAGE_PREFIX}0"))).find(|path| path.exists())
+        let mut paths = entries.map(|entry| entry.unwrap().path().join(format!("{RECORD_PAGE_PREFIX}0")));
+        paths.find(|path| read_page(path).len() == 128)
     };
     wait_until("the worker has the page", async || find_path().is_some()).await;
     find_path().unwrap()
+}
+
+/// Returns the records in the file at `path`, or none if it is absent.
+pub fn read_page(path: &Path) -> Vec<SignedVersion> {
+    fs::read(path).map_or(Vec::new(), |bytes| borsh::from_slice(&bytes).unwrap())
 }
 
 #[tokio::test]

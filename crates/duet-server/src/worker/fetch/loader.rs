@@ -55,7 +55,7 @@ pub(crate) struct TableLoader {
     /// Each table holds one until its last scan has ended.
     leases: Arc<Semaphore>,
     faults: Arc<MemoryFaults>,
-    view: Arc<View>,
+    pub(super) view: Arc<View>,
     pub(super) network: Arc<Network>,
     pub(super) storage: Arc<Storage>,
     /// The table that is being loaded, or was loaded last.
@@ -86,7 +86,9 @@ impl TableLoader {
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        route(self, Self::handle_read_serving_shard).merge(route(self, Self::handle_read_delta))
+        route(self, Self::handle_read_serving_shard)
+            .merge(route(self, Self::handle_read_delta))
+            .merge(route(self, Self::handle_read_loaded_shard))
     }
 
     /// Keeps the tables current while this worker's role serves fetches, and frees their memory while it does not,

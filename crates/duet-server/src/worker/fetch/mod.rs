@@ -4,6 +4,7 @@ mod deltas;
 mod finality;
 mod helper;
 mod leader;
+mod loaded_copies;
 mod loader;
 mod repair;
 mod scanner;
