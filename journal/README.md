@@ -81,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Both operators can release a round below its minimum](releasing-a-small-round.md)
 - [A restore keeps the counts](restore-keeps-the-counts.md)
 - [Continuing after every copy is lost](abandoning-lost-data.md)
+- [Recording a version before it is served](recording-versions.md)
 
 ## A large and changing catalog
 
