@@ -49,12 +49,21 @@ def test_dead_address_needs_no_retry(cluster: Cluster) -> None:
     assert (session["error"], len(conditions.streams)) == (None, 2)
 
 
-def test_reinstalled_phone_sends_its_upload_once(cluster: Cluster) -> None:
+def test_reinstalled_phone_sends_no_upload_before_the_last_one_is_published(cluster: Cluster) -> None:
     assert run_session(cluster, Conditions(), "--subject=listener")["error"] is None
+    session = run_session(cluster, Conditions(), "--subject=listener", "--retry-seconds=1")
+    assert "was not published" in session["error"] and session["attempt_count"] == 1
+
+
+def test_second_phone_of_a_subject_sends_its_upload_once(cluster: Cluster) -> None:
     conditions = Conditions()
-    session = run_session(cluster, conditions, "--subject=listener", "--retry-seconds=15")
-    assert "device busy" in session["error"] and session["attempt_count"] > 4
-    assert conditions.count_stream_bytes() <= MAX_CALL_BYTES
+    cluster.link.set_conditions(conditions)
+    # Both phones have checked their history before either uploads.
+    options = ["--phone-count=2", "--subject=shared", "--upload-delay-seconds=5", "--retry-seconds=15"]
+    acked, refused = sorted(cluster.run_phones(*options), key=lambda session: session["error"] is not None)
+    assert acked["error"] is None
+    assert "device busy" in refused["error"] and refused["attempt_count"] > 4
+    assert conditions.count_stream_bytes() <= acked["sent_bytes"] + MAX_CALL_BYTES
 
 
 def test_paused_cluster_receives_no_upload(cluster: Cluster) -> None:

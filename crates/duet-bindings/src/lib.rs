@@ -132,9 +132,15 @@ impl Phone {
             let result = phone.run_session(&ratings).await;
             let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
             device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);
-            let duet_client::SessionReport { ack, is_resumed, dropped_row_count, .. } = result?;
+            let duet_client::SessionReport { ack, is_resumed, dropped_row_count, withheld_rating_count, .. } = result?;
             let dropped_row_count = dropped_row_count as u32;
-            Ok(SessionReport { ack: ack.into(), is_resumed, dropped_row_count, next_session_delay_ms })
+            Ok(SessionReport {
+                ack: ack.into(),
+                is_resumed,
+                dropped_row_count,
+                next_session_delay_ms,
+                withheld_rating_count,
+            })
         });
         call.await
     }
@@ -179,9 +185,12 @@ impl Phone {
         let connection =
             Connection::new_with_proxy(deployment, options.build_connection_options(), options.proxy_url.as_deref())?;
         let (calls, storage) = Calls::open_storage(state_directory.as_ref()).map_err(Error::Storage)?;
-        let options = options.build_phone_options();
+        let (has_complete_ratings, options) = (options.has_complete_ratings, options.build_phone_options());
         let ratings = RatingStore::new(*options.upload_delay.start());
-        let phone = duet_client::Phone::open(connection, storage, options)?;
+        let mut phone = duet_client::Phone::open(connection, storage, options)?;
+        if has_complete_ratings {
+            phone.declare_complete_ratings();
+        }
         let recommender = Arc::new(Mutex::new(phone.create_recommender()));
         let public_key = phone.get_public_key().to_string();
         let cancellation_delay_ms = PacingLimits::draw_failure_delay().as_millis() as u64;
@@ -242,6 +251,10 @@ pub struct SessionReport {
     pub dropped_row_count: u32,
     /// The time after which the app should run the next session.
     pub next_session_delay_ms: u64,
+    /// The number of ratings, in the life of this state, that it never sends because an upload that it lacks may hold them.
+    /// It rises after a reinstall or a restored backup, and whenever another device has used the same subject.
+    #[uniffi(default = 0)]
+    pub withheld_rating_count: u32,
 }
 
 /// Both operators' verified statement that an upload is in a round.

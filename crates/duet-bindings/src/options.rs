@@ -30,6 +30,10 @@ pub struct PhoneOptions {
     /// above 1.5 times as many.
     #[uniffi(default = None)]
     pub max_sent_bytes: Option<u64>,
+    /// Whether each session gets all of the listener's ratings, even if there are none. A phone that has lost its history
+    /// otherwise takes an empty list for one that the app has yet to load, and records the first ratings that it gets as sent.
+    #[uniffi(default = false)]
+    pub has_complete_ratings: bool,
 }
 
 impl PhoneOptions {

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use duet_protocol::http::{ErrorCode, Outcome, Problem, Window};
-use duet_protocol::{UploadId, Version};
+use duet_protocol::{Round, UploadId, Version};
 
 use crate::Diagnosis;
 
@@ -43,6 +43,8 @@ pub enum Error {
     MissingCache,
     #[error("the operators have replaced index {0} during the refresh")]
     ReplacedIndex(Version),
+    #[error("the input is from version {version}, and round {round} holds an upload of the same subject: fetch again")]
+    OutdatedInput { version: Version, round: Round },
     #[error("the outbox already holds an upload: call flush_outbox")]
     OutboxFull,
     #[error("the listener has opted out: call opt_in")]
@@ -127,6 +129,7 @@ impl Error {
             | Self::ExpiredSealingKey { .. }
             | Self::SendLimit { .. }
             | Self::ReplacedIndex(_)
+            | Self::OutdatedInput { .. }
             | Self::Key(duet_dpf::Error::DamagedKey)
             | Self::Timeout(..) => true,
             _ => false,

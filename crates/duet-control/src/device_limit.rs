@@ -108,7 +108,8 @@ impl DeviceLimiter {
 
     /// Permits the checks of `upload` only if its device has a failure left for it, and for each of its checks in progress.
     pub fn screen_upload(&mut self, chain: &Chain, upload: &ScreenedUpload) -> Screening {
-        let get_status = |upload: &ScreenedUpload| chain.get_upload_status(upload.id, upload.base_version);
+        let get_status =
+            |upload: &ScreenedUpload| chain.get_upload_status(upload.id, upload.device, upload.base_version);
         let status = get_status(upload);
         if status == UploadStatus::Listed {
             return Screening::Listed;

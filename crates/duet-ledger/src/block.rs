@@ -198,6 +198,8 @@ pub enum Decline {
     RoundsFull,
     /// The leader's primary has withheld the upload, because its device has reached a limit. No block has this verdict.
     DeviceLimit,
+    /// The device has another upload in a sealed round, whose publication expires this one.
+    DeviceSealed,
 }
 
 /// What the worker that made a submission needs to answer its phones.

@@ -27,6 +27,7 @@ pub enum Rules {
     /// while another change awaits its round.
     V4 = 4,
     /// The rules of the releases after 0.5.0.
+    /// Under a built-in rule, an upload enters no round if its subject has another one that its base version lacks.
     #[default]
     V5 = 5,
 }

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Rule;
+use crate::{Rule, Settings};
 
 /// A phone's durable training state. It names rated rows, so it has no `Debug` output.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -91,7 +91,7 @@ impl RowHistory {
 }
 
 impl Participation {
-    /// Returns the first version that includes the phone's last upload. The phone fetches at least
+    /// Returns the first version that includes the subject's last known upload. The phone fetches at least
     /// this version before it trains again.
     pub fn get_min_version(&self) -> u64 {
         self.min_version
@@ -118,8 +118,9 @@ impl Participation {
     }
 
     /// Lets the phone send the rows of an update again. The caller must have proof that the update is in no sum and can
-    /// enter none. A role that a later session has changed stays, and so does the session count after such a session.
-    pub fn undo_update(&mut self, undo: &UpdateUndo) {
+    /// enter none. A role that a later session has changed stays, and so does the session count after such a session,
+    /// unless the update has spent a part of the privacy budget in `settings`.
+    pub fn undo_update(&mut self, undo: &UpdateUndo, settings: &Settings) {
         for &RoleChange { row_index, previous, recorded } in &undo.role_changes {
             let Entry::Occupied(mut entry) = self.histories.entry(row_index) else { continue };
             match entry.get().role {
@@ -129,14 +130,25 @@ impl Participation {
                 _ => entry.get_mut().role = previous,
             }
         }
-        if self.session_count == undo.session_count {
-            self.session_count -= 1;
+        match &settings.noise {
+            // The sessions beyond the budget have sent no row.
+            Some(noise) if undo.session_count <= noise.max_session_count => {
+                self.session_count = self.session_count.min(noise.max_session_count).saturating_sub(1);
+                for history in self.histories.values_mut() {
+                    history.first_session = history.first_session.min(self.session_count);
+                }
+            }
+            Some(_) => {}
+            None => self.session_count -= u32::from(self.session_count == undo.session_count),
         }
     }
 
     /// Records that the phone has run sessions whose history it has lost, `min_session_count` in all at least. Any of
     /// `rated_row_indices` and of the rows in the history may be in their uploads, so none is counted or sent as a rare row again.
-    pub fn record_lost_sessions(&mut self, min_session_count: u32, rated_row_indices: &[u32]) {
+    /// Returns the number of `rated_row_indices` that the history had not recorded as sent.
+    pub fn record_lost_sessions(&mut self, min_session_count: u32, rated_row_indices: &[u32]) -> u32 {
+        let is_unsent = |index: &&u32| self.histories.get(index).is_none_or(|history| history.role == Role::Uncounted);
+        let unsent_count = rated_row_indices.iter().filter(is_unsent).count() as u32;
         self.session_count = self.session_count.saturating_add(1).max(min_session_count);
         let unknown = RowHistory { first_session: 0, version: RowHistory::NO_VERSION, activity: 0, role: Role::Rater };
         for &row_index in rated_row_indices {
@@ -146,6 +158,12 @@ impl Participation {
             .values_mut()
             .filter(|history| history.role != Role::Cover)
             .for_each(|history| history.role = Role::Rater);
+        unsent_count
+    }
+
+    /// Records that the history accounts for every upload of the phone's subject up to `round`, which holds one.
+    pub fn record_listing(&mut self, round: u64) {
+        self.min_version = self.min_version.max(round.saturating_add(1));
     }
 
     /// Does the same as [`Self::record_update`], and records that the upload was acked for `round`.
@@ -158,7 +176,7 @@ impl Participation {
                 current.role = Role::RaterSince(round);
             }
         }
-        self.min_version = self.min_version.max(round.saturating_add(1));
+        self.record_listing(round);
     }
 }
 
@@ -183,14 +201,15 @@ impl From<LegacyParticipation> for Participation {
 impl LegacyPendingUpdate {
     /// Returns the update of an outbox and how to undo it. Versions up to 0.2.2 had not yet recorded it in `participation`.
     ///
-    /// Later versions had, and kept no replaced role. Only a row that was new in that session is known not to be in an
-    /// earlier upload, so no other row is undone.
+    /// Later versions had, and kept no replaced role. Only a row that was new in that session, or that it has counted, is
+    /// known not to be in an earlier upload, so no other row is undone.
     pub fn migrate(self, participation: &mut Participation) -> (PendingUpdate, Option<UpdateUndo>) {
         let pending = PendingUpdate { histories: self.histories, session_count: self.session_count, rule: None };
         let undo = participation.record_update(&pending).or_else(|| {
             let session = pending.session_count.checked_sub(1)?;
             Some(UpdateUndo::new(&pending, |_, history| {
-                if history.first_session == session { Role::Uncounted } else { history.role }
+                let is_first = history.first_session == session || history.role == Role::RaterSince(history.version);
+                if is_first { Role::Uncounted } else { history.role }
             }))
         });
         (pending, undo)

@@ -46,6 +46,7 @@ pub enum Domain {
     VersionedBlockBody = 64,
     VersionedLedgerState = 65,
     LedgerHour = 66,
+    LedgerDevices = 67,
     OperatorUpdate = 80,
     Approval = 81,
     EndorsementSignature = 82,

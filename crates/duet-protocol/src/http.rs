@@ -25,6 +25,8 @@ pub const OUTCOME_PATH: &str = "/v2/outcome";
 pub const EXPIRY_PATH: &str = "/v2/expiry";
 /// `POST` an encoded [`ListingQuery`](crate::ListingQuery) with a bearer token: an optional [`SignedListing`](crate::SignedListing).
 pub const LAST_LISTING_PATH: &str = "/v2/last-listing";
+/// Like [`LAST_LISTING_PATH`], which phones of 0.5.0 use, with a [`NamedListing`](crate::NamedListing).
+pub const NAMED_LISTING_PATH: &str = "/v2/named-listing";
 /// `GET` with `/N` or `/latest` appended: a [`SignedVersion`](crate::SignedVersion) in JSON.
 pub const VERSIONS_PATH: &str = "/v2/versions";
 /// `GET` with `/N` appended: the list of round N, as [`encode_list`](crate::encode_list) writes it.
@@ -146,7 +148,7 @@ pub enum ErrorCode {
     TooLarge,
     /// The update key failed the sparsity check.
     InvalidProof,
-    /// The upload is in no round, and its base version is too old for it to enter one.
+    /// The upload is in no round, and its base version is too old for it to enter one or lacks another upload of its subject.
     Expired,
     /// The device token is missing or invalid. The same bytes can succeed with another token.
     Unauthorized,

@@ -69,34 +69,47 @@ pub struct LastListing {
     pub upload_count: u32,
 }
 
-/// A [`LastListing`] that the helper has signed with its receipt key, for the holder of one token.
+/// A [`LastListing`] that names its upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedListing {
+    /// The round that holds the upload.
+    pub round: Round,
+    /// A lower bound on the subject's listed uploads, with this one.
+    pub upload_count: u32,
+    /// The start of the upload's ID. It is absent if release 0.5.0 has recorded the listing.
+    pub upload_prefix: Option<[u8; 8]>,
+}
+
+/// A [`LastListing`] or a [`NamedListing`] that the helper has signed with its receipt key, for the holder of one token.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedListing {
-    listing: LastListing,
+pub struct SignedListing<T = LastListing> {
+    listing: T,
     signature: Signature,
 }
 
-/// It names the helper's token, so that the leader cannot pass off another subject's listing.
+/// It names the helper's token, so that the leader cannot pass off another subject's listing. The two kinds differ in length.
 #[derive(BorshSerialize)]
-struct ListingStatement(Digest, LastListing);
+struct ListingStatement<T>(Digest, T);
 
-impl Signable for ListingStatement {
+impl<T: BorshSerialize> Signable for ListingStatement<T> {
     const DOMAIN: Domain = Domain::ListingSignature;
     const NAME: &'static str = "last listing";
 }
 
-impl SignedListing {
+impl SignedListing<NamedListing> {
     /// The greatest length of an encoded `Option` of this type, with its version byte.
-    pub const MAX_RESPONSE_BYTES: usize = 1 + 1 + 8 + 4 + size_of::<Signature>();
+    pub const MAX_RESPONSE_BYTES: usize = 1 + 1 + 8 + 4 + 9 + size_of::<Signature>();
+}
 
+impl<T: BorshSerialize + Copy> SignedListing<T> {
     /// Signs that `listing` is that of the subject of `helper_token`.
-    pub fn new(receipt_key: &SigningKey, deployment: &Deployment, helper_token: &str, listing: LastListing) -> Self {
+    pub fn new(receipt_key: &SigningKey, deployment: &Deployment, helper_token: &str, listing: T) -> Self {
         let statement = ListingStatement(hash_bytes(helper_token.as_bytes()), listing);
         Self { listing, signature: receipt_key.sign(deployment.get_id(), &statement) }
     }
 
     /// Returns the listing if the helper has signed it for `helper_token`.
-    pub fn verify(&self, deployment: &Deployment, helper_token: &str) -> Result<LastListing, Error> {
+    pub fn verify(&self, deployment: &Deployment, helper_token: &str) -> Result<T, Error> {
         let statement = ListingStatement(hash_bytes(helper_token.as_bytes()), self.listing);
         let key = &deployment.get_profile(Party::Helper).keys.receipt;
         key.verify(deployment.get_id(), &statement, &self.signature).map(|()| self.listing)

@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use duet_protocol::http::{EXPIRY_PATH, LAST_LISTING_PATH, OUTCOME_PATH};
+use duet_protocol::http::{EXPIRY_PATH, NAMED_LISTING_PATH, OUTCOME_PATH};
 use duet_protocol::{
-    ACK_BYTES, Expiry, LastListing, ListingQuery, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES, SignedListing,
+    ACK_BYTES, Expiry, ListingQuery, NamedListing, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES, SignedListing,
     decode, encode, select_token,
 };
 use futures::{StreamExt, stream};
@@ -56,9 +56,12 @@ impl Connection {
         worker: &Worker,
         token: &str,
         query: ListingQuery,
-    ) -> Result<Option<LastListing>, Error> {
-        let body = self.post_query(worker, LAST_LISTING_PATH, token, &query, SignedListing::MAX_RESPONSE_BYTES).await?;
-        let verify = |signed: SignedListing| signed.verify(self.get_deployment(), select_token(token, Party::Helper));
+    ) -> Result<Option<NamedListing>, Error> {
+        let body =
+            self.post_query(worker, NAMED_LISTING_PATH, token, &query, SignedListing::MAX_RESPONSE_BYTES).await?;
+        let verify = |signed: SignedListing<NamedListing>| {
+            signed.verify(self.get_deployment(), select_token(token, Party::Helper))
+        };
         let result = decode(&body).and_then(|signed: Option<_>| signed.map(verify).transpose());
         Ok(result.map_err(|cause| worker.reject_response(cause))?.filter(|listing| listing.round >= query.min_round))
     }

@@ -34,12 +34,10 @@ impl Phone {
         // A new session may follow, and its start must not show the time of this write.
         self.draw_resume_time();
         self.tree_holder = None;
-        let (end_round, next_worker_url) =
-            (compute_end_round(&self.connection, query), self.connection.draw_worker_url());
-        let abandoned_query = query.clone();
+        let (abandoned_query, next_worker_url) = (query.clone(), self.connection.draw_worker_url());
         let change = self.store.update(move |state| {
             state.next_worker_url = next_worker_url;
-            state.abandon_outbox(abandoned_query, end_round);
+            state.abandon_outbox(abandoned_query);
             Ok(())
         });
         change.await?;
@@ -66,8 +64,13 @@ impl Phone {
         change.await
     }
 
+    /// Returns none while the outbox is full, because its update is computed from the history with them.
     async fn list_unacked_uploads(&self) -> Result<Vec<OutcomeQuery>, Error> {
-        self.store.read(|state| Ok(state.unacked_uploads.into_iter().map(|upload| upload.query).collect())).await
+        let read = self.store.read(|state| match state.outbox {
+            Some(_) => Ok(Vec::new()),
+            None => Ok(state.unacked_uploads.into_iter().map(|upload| upload.query).collect()),
+        });
+        read.await
     }
 
     /// Forgets the unacked upload of `query` if `result` is final, and undoes it if that is a verified signature.
@@ -79,9 +82,11 @@ impl Phone {
             Err(Some(ErrorCode::NotFound | ErrorCode::ListsDeleted)) => false,
             Err(_) => return Ok(()),
         };
+        let settings = self.connection.get_deployment().get_parameters().learning.clone();
         let change = self.store.update(move |state| {
-            if let Some(index) = state.unacked_uploads.iter().position(|upload| upload.query == query) {
-                state.remove_unacked_upload(index, is_expired);
+            let upload = state.unacked_uploads.extract_if(.., |upload| upload.query == query).next();
+            if let Some(upload) = upload.filter(|_| is_expired) {
+                state.undo_upload(&upload, &settings);
             }
             Ok(())
         });

@@ -1,44 +1,98 @@
-//! Finds out that the state lacks sessions of its subject, as after a reinstall or a restored backup.
+//! Finds out that the state lacks uploads of its subject, as after a reinstall or a restored backup.
+//!
+//! A session asks for the subject's last listing after its fetch, and the ledger lists its upload only if no other one follows
+//! the fetched version. So the state that seals an upload accounts for all earlier ones, and the last listing decides alone.
 
-use duet_protocol::{ListingQuery, Round};
+use duet_protocol::{ListingQuery, NamedListing, OutcomeQuery, Round};
 
-use super::{Phone, wait_for_deadline};
-use crate::Error;
+use super::Phone;
+use super::expiry::compute_end_round;
+use super::state::State;
+use crate::{Error, ErrorCode};
+
+/// What a session adds to the history before it trains.
+pub(super) struct HistoryCheck {
+    /// The subject's last listing, unless the history already accounts for it.
+    listing: Option<NamedListing>,
+    /// If another state has sealed that upload, the number of sessions that the subject may have run.
+    lost_session_count: Option<u32>,
+    has_complete_ratings: bool,
+}
 
 impl Phone {
-    /// Asks the operators for the subject's last listed upload. If the state does not know it, any of `rated_row_indices` may
-    /// have been sent, so the history records them all as sent. It fails unless the outbox is empty.
-    pub(super) async fn record_lost_sessions(&mut self, rated_row_indices: Vec<u32>) -> Result<(), Error> {
+    /// Declares that later sessions get all of the listener's ratings, even if there are none. It is not stored.
+    ///
+    /// A phone that has lost its history otherwise takes an empty list for one that the app has yet to load, and records
+    /// the first ratings that it gets as sent.
+    pub fn declare_complete_ratings(&mut self) {
+        self.has_complete_ratings = true;
+    }
+
+    /// Asks the operators for the subject's last listed upload. It fails unless the outbox is empty.
+    pub(super) async fn check_history(&self) -> Result<HistoryCheck, Error> {
         let read = self.store.read(|state| match state.outbox {
             Some(_) => Err(Error::OutboxFull),
-            None => Ok((ListingQuery { min_round: state.find_end_round() }, state.awaits_ratings)),
+            None => Ok((Round(state.participation.get_min_version()), state.abandoned_uploads)),
         });
-        let (query, awaits_ratings) = read.await?;
-        let (connection, token) = (&self.connection, self.get_token()?);
+        let (min_round, abandoned_uploads) = read.await?;
+        let (query, connection, token) = (ListingQuery { min_round }, &self.connection, self.get_token()?);
         let send = |worker| async move { connection.query_last_listing(&worker, token, query).await };
         let listing = self.retry_attempt(None, send).await?;
-        if listing.is_none() && !awaits_ratings {
-            return Ok(());
-        }
-        // The operators' count is only a lower bound, so nothing of a privacy budget is known to remain.
-        let noise = &connection.get_deployment().get_parameters().learning.noise;
-        let max_session_count = noise.as_ref().map_or(0, |noise| noise.max_session_count);
-        let min_session_count = listing.map_or(0, |listing| listing.upload_count).max(max_session_count);
-        // The time to record the rows must not add to that of the upload.
-        self.draw_resume_time();
-        let change = self.store.update(move |state| {
-            // A lost session may have sent the rows of an expired upload again.
-            while !state.unacked_uploads.is_empty() {
-                state.remove_unacked_upload(0, false);
+        let lost_session_count = match listing {
+            Some(listing) if !self.is_own_listing(listing, &abandoned_uploads).await? => {
+                // The operators' count is only a lower bound, so nothing of a privacy budget is known to remain.
+                let noise = &connection.get_deployment().get_parameters().learning.noise;
+                Some(listing.upload_count.max(noise.as_ref().map_or(0, |noise| noise.max_session_count)))
             }
-            let end_round = listing.map_or(Round(0), |listing| Round(listing.round.0.saturating_add(1)));
-            state.unknown_end_round = state.unknown_end_round.max(end_round);
-            state.awaits_ratings = rated_row_indices.is_empty();
-            state.participation.record_lost_sessions(min_session_count, &rated_row_indices);
-            Ok(())
-        });
-        change.await?;
-        wait_for_deadline(self.resume_at).await;
-        Ok(())
+            _ => None,
+        };
+        Ok(HistoryCheck { listing, lost_session_count, has_complete_ratings: self.has_complete_ratings })
+    }
+
+    /// Returns whether `listing` is of one of the uploads that `queries` name.
+    async fn is_own_listing(&self, listing: NamedListing, queries: &[OutcomeQuery]) -> Result<bool, Error> {
+        if let Some(prefix) = listing.upload_prefix {
+            return Ok(queries.iter().any(|query| query.upload_id.0.starts_with(&prefix)));
+        }
+        // A listing of 0.5.0 names no upload, but a round holds only one of each subject.
+        let (connection, token) = (&self.connection, self.get_token()?);
+        for query in queries {
+            if !(Round(query.base_version.0)..compute_end_round(connection, query)).contains(&listing.round) {
+                continue;
+            }
+            let send = |worker| async move { connection.query_outcome(&worker, token, query).await };
+            match self.retry_attempt(None, send).await {
+                Ok(ack) if ack.get_round() == listing.round => return Ok(true),
+                Err(error) if !matches!(error.get_code(), Some(ErrorCode::Expired | ErrorCode::ListsDeleted)) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl HistoryCheck {
+    /// Returns the round of the listing that the history lacks.
+    pub(super) fn get_round(&self) -> Option<Round> {
+        self.listing.map(|listing| listing.round)
+    }
+
+    /// Makes `state` account for the listing. Any of `rated_row_indices` may be in the uploads of another state.
+    pub(super) fn apply_to_state(&self, state: &mut State, rated_row_indices: &[u32]) {
+        if let Some(round) = self.get_round() {
+            state.participation.record_listing(round.0);
+        }
+        if self.lost_session_count.is_some() {
+            // A lost session may have sent the rows of an expired upload again.
+            state.unacked_uploads.clear();
+        } else if !state.awaits_ratings {
+            return;
+        }
+        let min_session_count = self.lost_session_count.unwrap_or_default();
+        let row_count = state.participation.record_lost_sessions(min_session_count, rated_row_indices);
+        state.withheld_rating_count = state.withheld_rating_count.saturating_add(row_count);
+        state.awaits_ratings = rated_row_indices.is_empty() && !self.has_complete_ratings;
     }
 }

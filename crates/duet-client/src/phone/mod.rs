@@ -85,6 +85,7 @@ pub struct Phone {
     /// The version of the last fetch, and the changed parameters in force at it.
     fetched_parameters: Option<(Version, Option<MutableParameters>)>,
     allows_any_update: bool,
+    has_complete_ratings: bool,
 }
 
 impl Phone {
@@ -123,6 +124,7 @@ impl Phone {
             prepared_version: None,
             fetched_parameters: None,
             allows_any_update: false,
+            has_complete_ratings: false,
         }
     }
 

@@ -1,7 +1,6 @@
 //! The listener's choice to contribute nothing.
 
 use super::Phone;
-use super::expiry::compute_end_round;
 use super::state::State;
 use crate::Error;
 
@@ -11,10 +10,9 @@ impl Phone {
     /// The discarded upload may already be in a round, so the history keeps it until the helper has signed its expiry.
     pub async fn opt_out(&mut self) -> Result<(), Error> {
         self.tree_holder = None;
-        let connection = self.connection.clone();
-        let change = self.store.update(move |state| {
+        let change = self.store.update(|state| {
             if let Some(query) = state.outbox.as_ref().map(|outbox| outbox.get_query()).transpose()? {
-                state.abandon_outbox(query.clone(), compute_end_round(&connection, &query));
+                state.abandon_outbox(query);
             }
             state.is_opted_out = true;
             Ok(())

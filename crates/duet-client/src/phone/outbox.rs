@@ -3,14 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use duet_dpf::{Catalog, KeyShares, SessionTree};
-use duet_model::{Participation, PendingUpdate};
+use duet_model::PendingUpdate;
 use duet_protocol::{Deployment, Geometry, OutcomeQuery, Request, UploadId, Version};
 use tokio::time::Instant;
 
 use super::budget::SendBudget;
 use super::delivery::Delivery;
 use super::opt_out::check_consent;
-use super::state::Outbox;
+use super::state::{Outbox, State};
 use super::{FetchedTree, Phone, create_secret_rng, wait_for_deadline};
 use crate::connection::read_unix_time;
 use crate::{Error, ErrorCode, Row, VerifiedAck};
@@ -165,7 +165,7 @@ impl Phone {
         &mut self,
         (base_version, geometry): (Version, Option<Geometry>),
         tree: FetchedTree,
-        create_draft: impl FnOnce(&Participation, &Catalog, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
+        create_draft: impl FnOnce(&mut State, &Catalog, Option<SessionTree>) -> Result<Draft, Error> + Send + 'static,
     ) -> Result<PreparedUpload, Error> {
         let sealing_keys = self.get_sealing_keys().await?;
         self.draw_resume_time();
@@ -179,7 +179,7 @@ impl Phone {
             if state.outbox.is_some() {
                 return Err(Error::OutboxFull);
             }
-            let draft = create_draft(&state.participation, deployment.get_catalog(), tree)?;
+            let draft = create_draft(state, deployment.get_catalog(), tree)?;
             let (deployment, rng) = (&*deployment, &mut create_secret_rng());
             let request =
                 Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &draft.shares, rng)?;

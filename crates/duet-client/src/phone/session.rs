@@ -51,6 +51,9 @@ pub struct SessionReport {
     pub is_resumed: bool,
     /// The number of rows that were omitted because they had no slot in a key, about once in 2^36 sessions.
     pub dropped_row_count: usize,
+    /// The number of ratings, in the life of this state, that it never sends because an upload that it lacks may hold them.
+    /// It rises after a reinstall or a restored backup, and whenever another device has used the same subject.
+    pub withheld_rating_count: u32,
     /// The time after which the app should run the next session.
     pub next_session_delay: Duration,
 }
@@ -80,10 +83,12 @@ impl Phone {
             change.await?;
         }
         let (ack, trained_drop_count) = result?;
+        let withheld_rating_count = self.store.read(|state| Ok(state.withheld_rating_count)).await?;
         Ok(SessionReport {
             ack,
             is_resumed: trained_drop_count.is_none(),
             dropped_row_count: trained_drop_count.unwrap_or_default(),
+            withheld_rating_count,
             next_session_delay: self.next_session_delay,
         })
     }
@@ -98,7 +103,7 @@ impl Phone {
     async fn deliver_update(&mut self, ratings: &[Rating]) -> Result<(VerifiedAck, Option<usize>), Error> {
         self.store.read(|state| check_consent(&state)).await?;
         self.resume_sent_count().await?;
-        let mut trained_drop_count = None;
+        let (mut trained_drop_count, mut has_refetched) = (None, false);
         loop {
             match self.deliver_outbox().await {
                 Ok(Some(ack)) => return Ok((ack, trained_drop_count)),
@@ -113,8 +118,12 @@ impl Phone {
             self.wait_for_publication().await?;
             let input = self.fetch_selected_rows(selection, ratings, &mut rng).await?;
             self.assign_count(Some(input.version)).await?;
-            trained_drop_count =
-                Some(input.dropped_row_count + self.prepare_upload(input, rng).await?.dropped_rows.len());
+            let dropped_row_count = input.dropped_row_count;
+            match self.prepare_upload(input, rng).await {
+                Ok(upload) => trained_drop_count = Some(dropped_row_count + upload.dropped_rows.len()),
+                Err(Error::OutdatedInput { .. }) if !std::mem::replace(&mut has_refetched, true) => {}
+                Err(error) => return Err(error),
+            }
         }
     }
 
@@ -132,7 +141,7 @@ impl Phone {
         }
     }
 
-    /// Waits until this phone's last acked upload is published. It gives up after the retry policy's timeout, but not before
+    /// Waits until the subject's last known upload is published. It gives up after the retry policy's timeout, but not before
     /// it has asked once.
     ///
     /// Later fetches return a version that includes that upload.
@@ -184,7 +193,7 @@ impl Phone {
     /// The second step of a session: trains, and puts the upload into the outbox for [`Phone::flush_outbox`].
     ///
     /// `rng` draws only the training noise, which hides the update only if the seed is secret. Keys always come from
-    /// a generator that the operating system seeds.
+    /// a generator that the operating system seeds. After [`Error::OutdatedInput`], start again with the first step.
     pub async fn prepare_upload(
         &mut self,
         input: TrainingInput,
@@ -205,9 +214,20 @@ impl Phone {
         } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         validate_ratings(self.connection.get_deployment(), &ratings)?;
-        self.record_lost_sessions(rated_row_indices).await?;
+        let check = self.check_history().await?;
+        if let Some(round) = check.get_round().filter(|round| round.get_output_version() > version) {
+            // The next request must not show the time of this write.
+            self.draw_resume_time();
+            let change = self.store.update(move |state| {
+                check.apply_to_state(state, &rated_row_indices);
+                Ok(())
+            });
+            return change.await.and(Err(Error::OutdatedInput { version, round }));
+        }
         let geometry = connection.derive_geometry(changed_parameters);
-        let upload = self.fill_outbox((version, Some(geometry)), tree, move |participation, catalog, tree| {
+        let upload = self.fill_outbox((version, Some(geometry)), tree, move |state, catalog, tree| {
+            check.apply_to_state(state, &rated_row_indices);
+            let participation = &state.participation;
             let min_version = participation.get_min_version();
             if version.0 < min_version {
                 let message = format!("the input is from version {version}, expected at least {min_version}");

@@ -4,16 +4,16 @@ use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_model::{LegacyParticipation, LegacyPendingUpdate, Participation, PendingUpdate, UpdateUndo};
+use duet_model::{LegacyParticipation, LegacyPendingUpdate, Participation, PendingUpdate, Settings, UpdateUndo};
 use duet_protocol::{Digest, OutcomeQuery, Payload, Round, Secret, UploadId, Version};
 
 /// The first byte of the stored state. The Borsh encoding of [`State`] and its padding follow it.
-const STATE_FORMAT_VERSION: u8 = 5;
+const STATE_FORMAT_VERSION: u8 = 6;
 /// Zeros pad all but the sealed upload to a multiple of this, so that the time of a write shows only whether the phone has
 /// trained on more than about 2,000 rows.
 const PADDING_UNIT_BYTES: usize = 64 << 10;
-/// Each costs a session one small request, and the state up to 7 KB. Beyond it the oldest stays in the history for good.
-const MAX_UNACKED_UPLOAD_COUNT: usize = 4;
+/// Each costs a session one small request, until a later upload is published. Beyond it the oldest stays in the history for good.
+const MAX_UNACKED_UPLOAD_COUNT: usize = 64;
 /// A count ends at this age even if its round does not, because the round may be unable to fill without this phone.
 const MAX_COUNT_AGE: Duration = Duration::from_hours(24);
 
@@ -33,8 +33,10 @@ pub(super) struct State {
     pub recommendation_count: Option<SentCount>,
     /// The uploads that await a signed expiry, oldest first.
     pub unacked_uploads: Vec<UnackedUpload>,
-    /// The history allows for uploads that have neither an ack nor a signed expiry, in the rounds before this one.
-    pub unknown_end_round: Round,
+    /// The latest uploads that have left the outbox without an ack, oldest first. A listing of one of them is no lost session.
+    pub abandoned_uploads: Vec<OutcomeQuery>,
+    /// The number of unsent ratings that the history records as sent, because a lost session may have sent them.
+    pub withheld_rating_count: u32,
     /// Whether the phone has lost the history of some sessions, and has not had any rating since.
     pub awaits_ratings: bool,
     /// The highest version of the index seen. No refresh accepts a lower one.
@@ -59,8 +61,6 @@ pub(super) struct Outbox {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct UnackedUpload {
     pub query: OutcomeQuery,
-    /// The round after the last one that can hold the upload.
-    pub end_round: Round,
     pub undo: UpdateUndo,
 }
 
@@ -71,6 +71,25 @@ pub(super) struct SentCount {
     pub start_unix_seconds: u64,
     /// The first version that the phone fetched or asked for during this count. A later one ends the count.
     pub version: Option<Version>,
+}
+
+/// Format 5, of version 0.5.0.
+#[derive(BorshDeserialize)]
+struct Format5State {
+    deployment_id: Digest,
+    device_seed: Secret,
+    min_version: Version,
+    participation: Participation,
+    outbox: Option<Outbox>,
+    next_worker_url: Option<String>,
+    sent_count: Option<SentCount>,
+    recommendation_count: Option<SentCount>,
+    unacked_uploads: Vec<(OutcomeQuery, Round, UpdateUndo)>,
+    /// That version took every listing before this round for its own, which could hide a lost session.
+    _unknown_end_round: Round,
+    awaits_ratings: bool,
+    min_index_version: Version,
+    is_opted_out: bool,
 }
 
 /// Format 4, of version 0.4.0. Format 3 lacks `sent_count`, and formats 1 and 2 also lack `next_worker_url`.
@@ -97,41 +116,28 @@ impl State {
             sent_count: None,
             recommendation_count: None,
             unacked_uploads: Vec::new(),
-            unknown_end_round: Round::default(),
+            abandoned_uploads: Vec::new(),
+            withheld_rating_count: 0,
             awaits_ratings: false,
             min_index_version: Version::default(),
             is_opted_out: false,
         }
     }
 
-    /// Empties the outbox without an ack. The history keeps its upload, which only rounds before `end_round` can hold.
-    pub(super) fn abandon_outbox(&mut self, query: OutcomeQuery, end_round: Round) {
+    /// Empties the outbox without an ack. The history keeps its upload.
+    pub(super) fn abandon_outbox(&mut self, query: OutcomeQuery) {
         let Some(outbox) = self.outbox.take_if(|outbox| outbox.upload_id == query.upload_id) else { return };
-        match outbox.undo {
-            Some(undo) => self.unacked_uploads.push(UnackedUpload { query, end_round, undo }),
-            None => self.unknown_end_round = self.unknown_end_round.max(end_round),
-        }
-        if self.unacked_uploads.len() > MAX_UNACKED_UPLOAD_COUNT {
-            self.remove_unacked_upload(0, false);
-        }
+        self.unacked_uploads.extend(outbox.undo.map(|undo| UnackedUpload { query: query.clone(), undo }));
+        self.abandoned_uploads.push(query);
+        self.unacked_uploads.drain(..self.unacked_uploads.len().saturating_sub(MAX_UNACKED_UPLOAD_COUNT));
+        self.abandoned_uploads.drain(..self.abandoned_uploads.len().saturating_sub(MAX_UNACKED_UPLOAD_COUNT));
     }
 
-    /// Removes an unacked upload. It stays in the history for good unless it `has_signed_expiry`.
-    pub(super) fn remove_unacked_upload(&mut self, index: usize, has_signed_expiry: bool) {
-        let upload = self.unacked_uploads.remove(index);
-        if has_signed_expiry {
-            self.participation.undo_update(&upload.undo);
-            // A later version is published, but a worker may still serve this one, on which the next upload would expire too.
-            self.min_version = self.min_version.max(Version(upload.query.base_version.0.saturating_add(1)));
-        } else {
-            self.unknown_end_round = self.unknown_end_round.max(upload.end_round);
-        }
-    }
-
-    /// Returns the round after the last one that can hold an upload that the history allows for. The outbox must be empty.
-    pub(super) fn find_end_round(&self) -> Round {
-        let end_round = self.unknown_end_round.max(Round(self.participation.get_min_version()));
-        self.unacked_uploads.iter().map(|upload| upload.end_round).fold(end_round, Round::max)
+    /// Takes an upload that has a signed expiry out of the history.
+    pub(super) fn undo_upload(&mut self, upload: &UnackedUpload, settings: &Settings) {
+        self.participation.undo_update(&upload.undo, settings);
+        // A later version is published, but a worker may still serve this one, on which the next upload would expire too.
+        self.min_version = self.min_version.max(Version(upload.query.base_version.0.saturating_add(1)));
     }
 
     pub(super) fn encode(&self) -> io::Result<Vec<u8>> {
@@ -147,6 +153,7 @@ impl State {
     pub(super) fn decode(mut bytes: &[u8]) -> io::Result<Self> {
         let missing_field_count = match u8::deserialize(&mut bytes)? {
             STATE_FORMAT_VERSION => return Self::deserialize(&mut bytes),
+            5 => return Format5State::deserialize(&mut bytes).map(Self::from),
             4 => 0,
             3 => 1,
             1 | 2 => 2,
@@ -163,6 +170,29 @@ impl State {
 impl Outbox {
     pub(super) fn get_query(&self) -> Result<OutcomeQuery, duet_protocol::Error> {
         OutcomeQuery::from_request(self.upload_id, &self.request)
+    }
+}
+
+impl From<Format5State> for State {
+    fn from(old: Format5State) -> Self {
+        Self {
+            min_version: old.min_version,
+            participation: old.participation,
+            outbox: old.outbox,
+            next_worker_url: old.next_worker_url,
+            sent_count: old.sent_count,
+            recommendation_count: old.recommendation_count,
+            abandoned_uploads: old.unacked_uploads.iter().map(|(query, ..)| query.clone()).collect(),
+            unacked_uploads: old
+                .unacked_uploads
+                .into_iter()
+                .map(|(query, _, undo)| UnackedUpload { query, undo })
+                .collect(),
+            awaits_ratings: old.awaits_ratings,
+            min_index_version: old.min_index_version,
+            is_opted_out: old.is_opted_out,
+            ..Self::new(old.deployment_id, old.device_seed)
+        }
     }
 }
 

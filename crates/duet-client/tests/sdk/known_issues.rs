@@ -2,6 +2,7 @@
 
 use duet_client::*;
 
+use crate::lost_history::{list_uncovered_ratings, run_sessions, start_cluster};
 use crate::mock::*;
 use crate::send_limit::{interrupt_session, open_phone_with_limit_of_3_fetches};
 
@@ -46,4 +47,16 @@ async fn the_sessions_and_recommendations_of_a_round_share_max_sent_bytes() {
         fetch_count <= MAX_FETCH_COUNT,
         "sessions and recommendations together exceed max_sent_bytes: {fetch_count} fetches, expected at most {MAX_FETCH_COUNT}"
     );
+}
+
+/// The phone cannot tell these ratings from a library that a lost upload holds, and that the app has loaded late.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "ratings that were never summed are withheld")]
+async fn the_first_ratings_after_a_reinstall_without_any_are_sent() {
+    let (cluster, storage) = (start_cluster(Default::default()), MemoryStorage::default());
+    run_sessions(&cluster, &MemoryStorage::default(), &[]).await;
+    run_sessions(&cluster, &storage, &[]).await;
+    let counts = run_sessions(&cluster, &storage, &list_uncovered_ratings(&cluster)).await;
+    assert_eq!(counts, [1; 3], "ratings that were never summed are withheld");
 }

@@ -7,14 +7,14 @@ use duet_model::{NoiseSettings, Rule, Settings};
 
 use crate::mock::*;
 
-fn start_cluster(settings: Settings) -> MockCluster {
+pub fn start_cluster(settings: Settings) -> MockCluster {
     let cluster = MockCluster::start_with_settings(1, settings);
     cluster.lock().has_one_subject = true;
     cluster
 }
 
 /// Runs and publishes as many sessions as `ratings` need to be sent. Returns their rater counts.
-async fn run_sessions(cluster: &MockCluster, storage: &MemoryStorage, ratings: &[Rating]) -> Vec<i32> {
+pub async fn run_sessions(cluster: &MockCluster, storage: &MemoryStorage, ratings: &[Rating]) -> Vec<i32> {
     let mut counts = Vec::new();
     for _ in 0..=ratings.len() {
         open_phone(cluster.connect(), storage.clone()).run_session(ratings).await.unwrap();
@@ -78,4 +78,46 @@ async fn the_leader_alone_cannot_make_a_phone_withhold_its_rows() {
     cluster.lock().lists[0].clear();
     cluster.lock().forges_statements = false;
     assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [1; 2]);
+}
+
+#[tokio::test]
+async fn an_old_outbox_repeats_no_rating_of_a_later_installation() {
+    let (cluster, old_storage, ratings) =
+        (start_cluster(Settings::default()), MemoryStorage::default(), create_ratings(3));
+    prepare_session(&mut open_phone(cluster.connect(), old_storage.clone()), &ratings).await;
+    assert_eq!(run_sessions(&cluster, &MemoryStorage::default(), &ratings).await, [1; 3]);
+    let report = open_phone(cluster.connect(), old_storage.clone()).run_session(&ratings).await.unwrap();
+    assert_eq!((report.is_resumed, report.withheld_rating_count), (false, 3));
+    cluster.lock().publish_version();
+    assert_eq!(run_sessions(&cluster, &old_storage, &ratings).await, [1; 3]);
+}
+
+#[tokio::test]
+async fn a_reinstalled_phone_seals_no_upload_until_the_last_one_is_published() {
+    let (cluster, ratings) = (start_cluster(Settings::default()), create_ratings(3));
+    assert_eq!(cluster.create_phone().0.run_session(&ratings).await.unwrap().withheld_rating_count, 0);
+    let mut phone = cluster.create_phone_without_retries();
+    assert!(matches!(phone.run_session(&ratings).await, Err(Error::Timeout(..))));
+    assert!(phone.get_outbox().await.unwrap().is_none());
+    cluster.lock().publish_version();
+    assert_eq!(phone.run_session(&ratings).await.unwrap().withheld_rating_count, 3);
+    assert_eq!(cluster.publish_rater_counts(&ratings), [1; 3]);
+}
+
+#[tokio::test]
+async fn the_first_ratings_after_a_reinstall_are_sent_if_the_empty_list_was_complete() {
+    let (cluster, storage) = (start_cluster(Settings::default()), MemoryStorage::default());
+    run_sessions(&cluster, &MemoryStorage::default(), &[]).await;
+    let mut phone = open_phone(cluster.connect(), storage.clone());
+    phone.declare_complete_ratings();
+    phone.run_session(&[]).await.unwrap();
+    cluster.lock().publish_version();
+    let ratings = list_uncovered_ratings(&cluster);
+    assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [1; 3]);
+}
+
+/// Returns three ratings of rows that no upload has changed.
+pub fn list_uncovered_ratings(cluster: &MockCluster) -> Vec<Rating> {
+    let covered_rows = Vec::from_iter(cluster.lock().changed_rows.values().flatten().copied());
+    create_ratings(100).into_iter().filter(|rating| !covered_rows.contains(&rating.row)).take(3).collect()
 }

@@ -5,6 +5,7 @@ mod crashes;
 mod diagnoses;
 mod discovery;
 mod expiry;
+mod history_model;
 mod known_issues;
 mod links;
 mod lost_history;

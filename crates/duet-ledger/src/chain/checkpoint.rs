@@ -1,6 +1,7 @@
 //! The serializable state of a chain, and the proof that both operators signed it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,14 +10,17 @@ use duet_protocol::{
     hash_bytes,
 };
 
+use super::devices::RoundDevices;
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
-use crate::{AckedBlock, AckedBlocks, Batch, LedgerError, Manifest};
+use crate::{AckedBlock, AckedBlocks, Batch, LedgerError, Manifest, Rules};
 
 /// The state of a chain after a co-signed block. Cloning it copies pointers, not lists.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Checkpoint {
     pub(crate) head: Option<CosignedHeader>,
     pub(crate) summary: Summary,
+    /// The devices of the latest `max_staleness` rounds that were published under [`Rules::V5`], before which it is not stored.
+    pub(crate) devices: BTreeMap<Round, RoundDevices>,
     /// The batches of each unpublished round.
     pub(crate) batches: BTreeMap<Round, Vec<Arc<Batch>>>,
     /// The hashes of the submitted segments of each open epoch.
@@ -31,6 +35,28 @@ pub struct Checkpoint {
     pub(crate) manifests: BTreeMap<Version, Arc<Manifest>>,
     /// The retained operator updates, by the version that they produced.
     pub(crate) operator_updates: BTreeMap<Version, Arc<Vec<OperatorUpdate>>>,
+}
+
+impl BorshSerialize for Checkpoint {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { head, summary, devices, batches, segments, lists, hour_marks, history, manifests, operator_updates } =
+            self;
+        (head, summary).serialize(writer)?;
+        if summary.rules >= Rules::V5 {
+            devices.serialize(writer)?;
+        }
+        (batches, segments, lists, hour_marks, history, manifests, operator_updates).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Checkpoint {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (head, summary): (_, Summary) = BorshDeserialize::deserialize_reader(reader)?;
+        let devices = if summary.rules >= Rules::V5 { BTreeMap::deserialize_reader(reader)? } else { BTreeMap::new() };
+        let (batches, segments, lists, hour_marks, history, manifests, operator_updates) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { head, summary, devices, batches, segments, lists, hour_marks, history, manifests, operator_updates })
+    }
 }
 
 impl Checkpoint {
@@ -84,6 +110,7 @@ impl Checkpoint {
             ("hour marks", &|| hour_hash == self.summary.extension.hour_hash),
             ("history", &|| self.has_valid_history(deployment)),
             ("lists", &|| self.has_valid_lists(deployment)),
+            ("devices", &|| self.has_valid_devices()),
             ("manifests", &|| self.has_valid_manifests()),
             ("operator updates", &|| self.has_valid_operator_updates()),
         ];

@@ -8,6 +8,7 @@ use duet_protocol::{BlockHeader, DeviceId, Digest, Party, Round, UploadId, Uploa
 use rayon::prelude::*;
 
 use super::abandonment::AbandonmentDelta;
+use super::devices::RoundDevices;
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
@@ -24,6 +25,7 @@ const MIN_RECEIPTS_PER_THREAD: usize = 32;
 #[derive(Clone, Debug)]
 pub(crate) struct Delta {
     pub(super) publication: Option<(VersionRecord, Arc<Manifest>)>,
+    pub(super) published_devices: Option<(Round, RoundDevices)>,
     pub(super) hour_mark: Option<HourMark>,
     pub(super) summary: Summary,
     pub(super) segments: Vec<SegmentId>,
@@ -46,6 +48,7 @@ impl Chain {
             round_size: body.round_size,
             delta: Delta {
                 publication: None,
+                published_devices: None,
                 hour_mark: None,
                 summary,
                 segments: Vec::new(),
@@ -163,6 +166,7 @@ impl Execution<'_> {
         }
         if summary.rules < Rules::V5 && rules >= Rules::V5 {
             summary.extension_v5.full_check_version = self.chain.get_full_check_version();
+            summary.expire_unverifiable_uploads(self.chain.deployment.get_parameters());
         }
         summary.rules = summary.rules.max(rules);
     }
@@ -230,6 +234,9 @@ impl Execution<'_> {
         }
         if self.has_rules(Rules::V2) {
             self.mark_hour(record.version);
+        }
+        if let Some(round) = record.version.get_source_round().filter(|_| self.has_rules(Rules::V5)) {
+            self.delta.published_devices = Some(self.chain.record_devices(round, &mut self.delta.summary));
         }
         self.delta.summary.extension_v4.losses.record_publication(record.version, self.chain);
         let summary = &mut self.delta.summary.counters;
@@ -318,7 +325,9 @@ impl Execution<'_> {
         // An update holds its base version's rows and follows its parameters. Among updates that were trained after a
         // change, one from before it would stand out in the sum, and its base version would name the device.
         let precedes_change = upload.base_version < self.delta.summary.extension_v3.min_base_version;
-        if self.delta.summary.counters.open_round < window.end && !precedes_change {
+        let is_superseded =
+            self.excludes_superseded() && self.chain.is_published_since(upload.device, upload.base_version);
+        if self.delta.summary.counters.open_round < window.end && !precedes_change && !is_superseded {
             return None;
         }
         let oldest_listed_round = self.chain.state.summary.get_oldest_listed_round(max_staleness);
@@ -336,18 +345,27 @@ impl Execution<'_> {
 
     fn find_decline(&self, upload: &CheckedUpload, is_segment_open: bool) -> Option<Decline> {
         let summary = &self.delta.summary.counters;
-        let is_device_busy = self.devices.contains(&(summary.open_round, upload.device))
-            || summary.open_round == self.chain.get_open_round()
-                && self.chain.index.open_devices.contains(&upload.device);
+        let has_device = |round: Round| {
+            self.devices.contains(&(round, upload.device))
+                || self.chain.index.devices.get(&round).is_some_and(|devices| devices.contains(&upload.device))
+        };
         if !is_segment_open {
             Some(Decline::VoidSegment)
         } else if upload.base_version >= summary.next_version {
             Some(Decline::UnknownVersion)
         } else if summary.are_rounds_full() {
             Some(Decline::RoundsFull)
+        } else if has_device(summary.open_round) {
+            Some(Decline::DeviceBusy)
         } else {
-            is_device_busy.then_some(Decline::DeviceBusy)
+            // The verdict becomes final only with that round, so that the helper can sign the expiry as soon as a phone asks.
+            let mut sealed_rounds = (upload.base_version.0..summary.open_round.0).map(Round);
+            (self.excludes_superseded() && sealed_rounds.any(has_device)).then_some(Decline::DeviceSealed)
         }
+    }
+
+    fn excludes_superseded(&self) -> bool {
+        self.delta.summary.excludes_superseded(self.chain.deployment.get_parameters())
     }
 
     fn include_upload(&mut self, upload: &CheckedUpload) -> Round {

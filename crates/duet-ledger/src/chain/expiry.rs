@@ -1,7 +1,7 @@
 //! Decides whether an upload is in no round and can enter none, from published versions only.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::{Round, UploadId, Version};
+use duet_protocol::{DeviceId, Round, UploadId, Version};
 
 use super::Chain;
 
@@ -22,7 +22,7 @@ pub enum UploadStatus {
 
 impl Chain {
     /// Returns the status of an upload. A seal or a scheduled change does not close it, because its block may be voided.
-    pub fn get_upload_status(&self, upload_id: UploadId, base_version: Version) -> UploadStatus {
+    pub fn get_upload_status(&self, upload_id: UploadId, device: DeviceId, base_version: Version) -> UploadStatus {
         let (summary, max_staleness) = (&self.state.summary, self.deployment.get_parameters().max_staleness);
         let window = Round(base_version.0)..Round(base_version.0.saturating_add(max_staleness.into()));
         if self.index.uploads.range(window.clone()).any(|(_, ids)| ids.contains(&upload_id)) {
@@ -30,7 +30,11 @@ impl Chain {
         }
         let min_base_version = summary.extension_v3.min_base_version;
         let precedes_change = base_version < min_base_version && min_base_version < self.get_next_version();
-        if summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change {
+        // The rule in force is that of `base_version` only if no change follows that version.
+        let is_superseded = base_version >= min_base_version
+            && summary.excludes_superseded(self.deployment.get_parameters())
+            && self.is_published_since(device, base_version);
+        if summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change && !is_superseded {
             return UploadStatus::Undecided;
         }
         // The search must reach a void round, whose record shows that an operator may have seen the upload in a sum.

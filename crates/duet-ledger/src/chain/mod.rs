@@ -5,6 +5,7 @@ mod catalog;
 mod changes;
 mod checked_rows;
 mod checkpoint;
+mod devices;
 mod execution;
 mod expiry;
 mod losses;
@@ -59,7 +60,8 @@ pub struct Chain {
 #[derive(Clone, Default)]
 struct Index {
     uploads: BTreeMap<Round, HashSet<UploadId>>,
-    open_devices: HashSet<DeviceId>,
+    /// The devices of each unpublished round.
+    devices: BTreeMap<Round, HashSet<DeviceId>>,
     sealed_rounds: BTreeMap<Round, SealedRound>,
     submitted_segments: BTreeMap<u64, HashSet<Digest>>,
     /// The last unpublished round that needs each segment.
@@ -232,13 +234,15 @@ impl Chain {
         if let Some((record, manifest)) = &delta.publication {
             self.publish_version(SignedVersion { record: record.clone(), header: head.clone() }, manifest.clone());
         }
-        let first_open_round = self.get_open_round();
         let is_pruning_due = delta.publication.is_some()
             || delta.summary.counters.epoch != self.get_epoch()
             || delta.summary.get_retention() != self.state.summary.get_retention();
         self.state.head = Some(head);
         self.state.hour_marks.extend(delta.hour_mark);
         self.state.summary = delta.summary.clone();
+        if let Some(devices) = &delta.published_devices {
+            self.state.insert_devices(devices.clone());
+        }
         for segment in &delta.segments {
             self.state.segments.entry(segment.epoch).or_default().push(segment.hash);
             self.index.submitted_segments.entry(segment.epoch).or_default().insert(segment.hash);
@@ -250,9 +254,6 @@ impl Chain {
         }
         if let Some(abandonment) = &delta.abandonment {
             return self.apply_abandonment(abandonment);
-        }
-        if first_open_round != self.get_open_round() {
-            self.index.open_devices.clear();
         }
         self.index.add_batches(&self.state, delta.batches.iter().map(|(round, batch)| (*round, batch)));
         if is_pruning_due {
@@ -300,6 +301,7 @@ impl Chain {
         if let Some(round) = number.get_source_round() {
             let sealed = self.index.sealed_rounds.remove(&round).expect("only a sealed round is published");
             self.state.batches.remove(&round);
+            self.index.devices.remove(&round);
             self.state.lists.insert(round, sealed.list);
             self.index.needed_segments.retain(|_, last_round| *last_round > round);
             let max_staleness = u64::from(self.deployment.get_parameters().max_staleness);
@@ -324,9 +326,7 @@ impl Index {
         for (round, batch) in batches {
             self.uploads.entry(round).or_default().extend(batch.uploads.iter().map(|(id, _)| *id));
             self.needed_segments.insert(batch.segment, round);
-            if round == open_round {
-                self.open_devices.extend(batch.uploads.iter().map(|(_, device)| *device));
-            }
+            self.devices.entry(round).or_default().extend(batch.uploads.iter().map(|(_, device)| *device));
         }
         for round in (state.summary.counters.get_oldest_unpublished_round().0..open_round.0).map(Round) {
             self.sealed_rounds.entry(round).or_insert_with(|| {

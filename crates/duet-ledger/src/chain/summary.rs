@@ -55,7 +55,7 @@ pub(super) struct Extension {
 /// What [`Rules::V3`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct ExtensionV3 {
-    /// The version that the latest co-signed change with a sealed round produces.
+    /// The version that the latest co-signed change with a sealed round produces, or the latest one at the upgrade to [`Rules::V5`].
     pub(super) min_base_version: Version,
     pub(super) acked_blocks: AckedBlocks,
     /// The first round that was not sealed under earlier rules.
@@ -82,6 +82,8 @@ pub(super) struct ExtensionV4 {
 pub(super) struct ExtensionV5 {
     /// See [`Chain::get_full_check_version`](super::Chain::get_full_check_version).
     pub(super) full_check_version: Version,
+    /// The hash of each entry of [`Checkpoint::devices`](super::Checkpoint::devices).
+    pub(super) device_hashes: BTreeMap<Round, Digest>,
 }
 
 /// The first version that was published in one hour of the ledger's time.

@@ -78,7 +78,10 @@ fn the_oldest_sealed_round_is_void_and_a_later_one_loses_only_its_segment() {
         pair.submit_uploads(&[void_upload.clone(), kept_upload]),
         [Verdict::Expired, Verdict::Included(Round(1))]
     );
-    assert_eq!(pair.get_chain().get_upload_status(void_upload.id, Version(0)), UploadStatus::Closed { end: Round(1) });
+    assert_eq!(
+        pair.get_chain().get_upload_status(void_upload.id, void_upload.device, Version(0)),
+        UploadStatus::Closed { end: Round(1) }
+    );
     assert_eq!(
         publish_losses(&mut pair),
         (summarize_uploads(1, &[3, 5]), vec![Loss::Uploads(summarize_uploads(1, &[4]))])
@@ -256,7 +259,7 @@ impl Disclosures {
         }
         for (round, acks) in &self.acks {
             for (id, base_version) in acks.iter().filter(|(id, _)| self.summed_rounds.get(id) == Some(round)) {
-                let status = chain.get_upload_status(*id, *base_version);
+                let status = chain.get_upload_status(*id, duet_protocol::DeviceId(id.0), *base_version);
                 assert!(
                     !matches!(status, UploadStatus::Closed { end } if end <= *round),
                     "a summed upload would expire"

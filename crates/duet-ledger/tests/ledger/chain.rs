@@ -68,7 +68,10 @@ fn a_device_has_one_upload_in_each_round() {
     let second = CheckedUpload { device: first.device, ..create_upload(2, 0) };
     let busy = Verdict::Declined(Decline::DeviceBusy);
     assert_eq!(pair.submit_uploads(&[first, second.clone()]), [IN_ROUND_0, busy]);
-    assert_eq!(pair.submit_uploads(&[second.clone(), other, second]), [busy, IN_ROUND_0, IN_ROUND_1]);
+    let sealed = Verdict::Declined(Decline::DeviceSealed);
+    assert_eq!(pair.submit_uploads(&[second.clone(), other, second.clone()]), [busy, IN_ROUND_0, sealed]);
+    pair.publish_version();
+    assert_eq!(pair.submit_uploads(&[CheckedUpload { base_version: Version(1), ..second }]), [IN_ROUND_1]);
 }
 
 #[test]

@@ -19,20 +19,23 @@ use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
 pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState, CatalogState);
-pub type ExtensionV5 = (Version,);
+pub type ExtensionV5 = (Version, BTreeMap<Round, Digest>);
+pub type Devices = BTreeMap<Round, Vec<[u8; 8]>>;
 type CatalogState = (u64, Option<(Round, CatalogUpdate)>, Vec<AgreedCatalogUpdate>, Vec<(u64, u32)>);
 type LossState = (BTreeMap<Version, Vec<Loss>>, FileSet, Version, BTreeMap<u32, (u64, Digest)>, [u64; 3]);
 type ChangeState = (u64, Option<MutableParameters>, Option<ScheduledChange>);
 
-/// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add.
+/// The fields of a [`Checkpoint`], as a deviating operator can write them. `T` is what the rules from 3 on add to
+/// the summary, and `D` what they add after it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointFields<T = (ExtensionV3, ExtensionV4, ExtensionV5)> {
+pub struct CheckpointFields<T = (ExtensionV3, ExtensionV4, ExtensionV5), D = Devices> {
     pub head: Option<CosignedHeader>,
     pub rules: Rules,
     pub counters: (u64, Round, u32, Version, Digest),
     pub running_hashes: [BTreeMap<u64, Digest>; 2],
     pub extension: (Round, [u32; 2], Digest, ChangeState),
     pub later_extensions: T,
+    devices: D,
     batches: BTreeMap<Round, Vec<Batch>>,
     pub segments: BTreeMap<u64, Vec<Digest>>,
     lists: BTreeMap<Round, Vec<UploadId>>,
@@ -71,6 +74,8 @@ fn a_removed_added_or_reordered_element_is_refused() {
         ("history", |fields| _ = fields.history.pop_last()),
         ("history", |fields| fields.history.get_mut(&Version(1)).unwrap().record.list.upload_count += 1),
         ("history", |fields| _ = fields.history.insert(Version(0), fields.history[&Version(1)].clone())),
+        ("devices", |fields| _ = fields.devices.pop_first()),
+        ("devices", |fields| fields.devices.get_mut(&Round(2)).unwrap().reverse()),
         ("hour marks", |fields| fields.hour_marks.clear()),
         ("summary", |fields| fields.later_extensions.0.0 = Version(1)),
         ("summary", |fields| fields.later_extensions.0.1.clear()),
@@ -109,7 +114,7 @@ fn a_return_to_earlier_rules_is_refused() {
     let bytes = encode(pair.get_chain().get_checkpoint());
     let fields: CheckpointFields = decode(&bytes).unwrap();
     let start = (&fields.head, fields.rules, fields.counters, &fields.running_hashes, &fields.extension);
-    let rest = &bytes[encode(&(start, &fields.later_extensions)).len()..];
+    let rest = &bytes[encode(&(start, &fields.later_extensions, &fields.devices)).len()..];
     for rules in [Rules::V1, Rules::V2] {
         let altered = [&encode(&(start.0, rules, start.2, start.3, start.4)), rest].concat();
         let error = decode::<Checkpoint>(&altered).unwrap().verify(&pair.keys.deployment).unwrap_err();

@@ -20,4 +20,5 @@ mod retention;
 mod retention_upgrade;
 mod round_size;
 mod settings;
+mod superseded;
 mod time;

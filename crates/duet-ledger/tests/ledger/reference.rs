@@ -22,14 +22,14 @@ struct Reference {
 
 impl Reference {
     fn execute_block(&mut self, body: &BlockBody) -> Vec<Vec<Verdict>> {
-        let oldest_listed_round = self.version_count.saturating_sub(1 + self.max_staleness);
+        let published_round_count = self.version_count.saturating_sub(1);
         self.version_count += u64::from(body.publication.is_some());
         let mut execute_submission = |Submission { receipt, .. }: &Submission| {
             let segment = receipt.value.segment;
             let is_open =
                 (segment.epoch..segment.epoch + 3).contains(&self.epoch) && self.submitted_segments.insert(segment);
             let uploads = receipt.value.uploads.iter().flatten();
-            uploads.map(|upload| self.add_upload(upload, is_open, oldest_listed_round, body.round_size)).collect()
+            uploads.map(|upload| self.add_upload(upload, is_open, published_round_count, body.round_size)).collect()
         };
         let verdicts = body.submissions.iter().map(&mut execute_submission).collect();
         if body.seal == Some(Round(self.sealed_rounds.len() as u64)) {
@@ -43,23 +43,29 @@ impl Reference {
         &mut self,
         upload: &CheckedUpload,
         is_open: bool,
-        oldest_listed_round: u64,
+        published_round_count: u64,
         round_size: u32,
     ) -> Verdict {
         let (base, open_round) = (upload.base_version.0, self.sealed_rounds.len() as u64);
+        let oldest_listed_round = published_round_count.saturating_sub(self.max_staleness);
+        let has_device =
+            |round: u64| self.sealed_rounds[round as usize].iter().any(|other| other.device == upload.device);
         let listed_round = self.sealed_rounds.iter().chain([&self.open_round]).position(|list| list.contains(upload));
         match listed_round.map(|round| round as u64) {
             Some(round) if round >= oldest_listed_round => Verdict::Included(Round(round)),
             _ if base < oldest_listed_round => {
                 Verdict::Archived { end: Round(oldest_listed_round.min(base + self.max_staleness)) }
             }
-            _ if open_round >= base + self.max_staleness => Verdict::Expired,
+            _ if open_round >= base + self.max_staleness || (base..published_round_count).any(has_device) => {
+                Verdict::Expired
+            }
             _ if !is_open => Verdict::Declined(Decline::VoidSegment),
             _ if base >= self.version_count => Verdict::Declined(Decline::UnknownVersion),
             _ if open_round > self.version_count => Verdict::Declined(Decline::RoundsFull),
             _ if self.open_round.iter().any(|other| other.device == upload.device) => {
                 Verdict::Declined(Decline::DeviceBusy)
             }
+            _ if (base..open_round).any(has_device) => Verdict::Declined(Decline::DeviceSealed),
             _ => {
                 self.open_round.push(upload.clone());
                 self.seal_at_size(round_size as usize);

@@ -8,7 +8,7 @@ use duet_ledger::{
 };
 use duet_protocol::{Domain, decode, encode, hash_value};
 
-use crate::checkpoint::{CheckpointFields, ExtensionV3, ExtensionV4, ExtensionV5};
+use crate::checkpoint::{CheckpointFields, Devices, ExtensionV3, ExtensionV4, ExtensionV5};
 use crate::fixture::{LedgerPair, PARTIES};
 
 pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
@@ -18,10 +18,10 @@ pub const EPOCHS_PER_DAY: u64 = 24 * EPOCHS_PER_HOUR;
 pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
     let rules = pair.get_chain().get_rules();
     let checkpoint = match rules {
-        Rules::V1 | Rules::V2 => sign_later_checkpoint::<()>(pair, epoch_count),
-        Rules::V3 => sign_later_checkpoint::<ExtensionV3>(pair, epoch_count),
-        Rules::V4 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4)>(pair, epoch_count),
-        Rules::V5 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4, ExtensionV5)>(pair, epoch_count),
+        Rules::V1 | Rules::V2 => sign_later_checkpoint::<(), ()>(pair, epoch_count),
+        Rules::V3 => sign_later_checkpoint::<ExtensionV3, ()>(pair, epoch_count),
+        Rules::V4 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4), ()>(pair, epoch_count),
+        Rules::V5 => sign_later_checkpoint::<(ExtensionV3, ExtensionV4, ExtensionV5), Devices>(pair, epoch_count),
     };
     for ledger in [&mut pair.leader, &mut pair.helper] {
         ledger.apply(Command::Adopt(Box::new(checkpoint.clone()))).unwrap();
@@ -29,8 +29,11 @@ pub fn skip_epochs(pair: &mut LedgerPair, epoch_count: u64) {
     pair.commit_block(BlockBody { rules, advances_epoch: true, ..pair.create_body() });
 }
 
-fn sign_later_checkpoint<T: BorshSerialize + BorshDeserialize>(pair: &LedgerPair, epoch_count: u64) -> Checkpoint {
-    let mut fields: CheckpointFields<T> = decode(&encode(pair.get_chain().get_checkpoint())).unwrap();
+fn sign_later_checkpoint<T: BorshSerialize + BorshDeserialize, D: BorshSerialize + BorshDeserialize>(
+    pair: &LedgerPair,
+    epoch_count: u64,
+) -> Checkpoint {
+    let mut fields: CheckpointFields<T, D> = decode(&encode(pair.get_chain().get_checkpoint())).unwrap();
     fields.counters.0 += epoch_count - 1;
     fields.segments.clear();
     fields.running_hashes[1].clear();

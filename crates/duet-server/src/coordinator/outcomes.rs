@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use duet_control::Screening;
-use duet_ledger::UploadStatus;
-use duet_protocol::LastListing;
+use duet_ledger::{Chain, UploadStatus};
 
 use super::term::PrimaryState;
-use crate::api::{GetLastListing, GetUploadStatus, ScreenUploads};
+use crate::api::{GetLastListing, GetUploadStatus, Listing, ScreenUploads};
 
 impl PrimaryState {
     /// A phone sends its rows again after [`UploadStatus::Closed`], so that needs a current ledger and a final version.
@@ -16,7 +15,7 @@ impl PrimaryState {
         self.confirm_synchronized().await?;
         let (status, version) = self.coordinator.read_chain(|chain| {
             let version = chain.get_latest_version().map(|latest| latest.record.version);
-            (chain.get_upload_status(request.upload_id, request.base_version), version)
+            (chain.get_upload_status(request.upload_id, request.device, request.base_version), version)
         });
         self.check_version_finality(version).await.map(|()| status)
     }
@@ -30,14 +29,14 @@ impl PrimaryState {
         }))
     }
 
-    /// Every session asks this, so it needs no confirmation by a quorum.
-    pub(super) async fn handle_get_last_listing(
-        self: Arc<Self>,
-        request: GetLastListing,
-    ) -> Result<Option<LastListing>> {
+    /// Every session asks this. The ledger keeps out an upload that a later round supersedes, so this needs no confirmation
+    /// by a quorum.
+    pub(super) async fn handle_get_last_listing(self: Arc<Self>, request: GetLastListing) -> Result<Option<Listing>> {
         if !self.is_synchronized() {
             self.wait_until_synchronized().await?;
         }
-        self.coordinator.listings.get_listing(request.device)
+        let (actual, expected) = (self.coordinator.read_chain(Chain::get_next_version), request.next_version);
+        ensure!(actual >= expected, "this primary has next_version={actual}, expected at least {expected}");
+        self.coordinator.listings.find_listing(request.device)
     }
 }

@@ -15,8 +15,8 @@ use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
     BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, LAST_LISTING_PATH,
-    LISTS_PATH, OUTCOME_PATH, PAGES_PATH, REFUSAL_TICKET_HEADER, SERVICE_PATH, ServiceInfo, ServiceQuery, UPLOAD_PATH,
-    VERSIONS_PATH,
+    LISTS_PATH, NAMED_LISTING_PATH, OUTCOME_PATH, PAGES_PATH, REFUSAL_TICKET_HEADER, SERVICE_PATH, ServiceInfo,
+    ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{
     ListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode,
@@ -124,7 +124,8 @@ impl PhoneApi {
             router = router
                 .route(OUTCOME_PATH, post(post_outcome_query))
                 .route(EXPIRY_PATH, post(post_expiry_query))
-                .route(LAST_LISTING_PATH, post(post_listing_query))
+                .route(LAST_LISTING_PATH, post(|state, head, body| post_listing_query(state, false, head, body)))
+                .route(NAMED_LISTING_PATH, post(|state, head, body| post_listing_query(state, true, head, body)))
                 .route(FETCH_PATH, post(|state, head, body| post_request(state, RequestKind::Fetch, head, body)))
                 .route(PAGES_PATH, post(|state, head, body| post_request(state, RequestKind::PageFetch, head, body)))
                 .route(UPLOAD_PATH, post(|state, head, body| post_request(state, RequestKind::Upload, head, body)));
@@ -342,10 +343,11 @@ async fn post_expiry_query(State(api): ApiState, head: Parts, body: Body) -> Res
     Ok(encode(&api.ingest.handle_expiry_query(query, token).await?))
 }
 
-async fn post_listing_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
+async fn post_listing_query(State(api): ApiState, is_named: bool, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
     let (token, permit) = api.admit_request(&head, ListingQuery::ENCODED_BYTES)?;
     let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
-    Ok(encode(&api.ingest.handle_listing_query(query, token).await?))
+    let (listing, named_listing) = api.ingest.handle_listing_query(query, token).await?.unzip();
+    Ok(if is_named { encode(&named_listing) } else { encode(&listing) })
 }
 
 async fn post_outcome_query(State(api): ApiState, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {

@@ -322,7 +322,7 @@ fn raters_count_themselves_again_after_their_uploads_are_rejected() {
     for index in 0..8 {
         let update = deployment.train_phone(index);
         let undo = deployment.phones[index].record_update(&update.pending).unwrap();
-        deployment.phones[index].undo_update(&undo);
+        deployment.phones[index].undo_update(&undo, &deployment.settings);
     }
     deployment.run_epochs(6);
     assert_eq!(deployment.row[COUNT_LANE], 12, "the row has lost its raters");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use duet_client::{Connection, ConnectionOptions, ErrorCode, MemoryStorage, Phone, Rating};
 use duet_model::ACTIVITY_LANE;
 use duet_protocol::http::{
-    EXPIRY_PATH, Endpoint, FETCH_PATH, LAST_LISTING_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH,
+    EXPIRY_PATH, Endpoint, FETCH_PATH, NAMED_LISTING_PATH, SERVICE_PATH, ServiceInfo, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{Day, Deployment, Party, Request, RequestKind, SealingKeyId, Version};
 use duet_server::Failure;
@@ -54,9 +54,10 @@ impl DeviatingWorker {
         let worker = Arc::new(Self { cluster, service: Mutex::new(service), fetch_count: Mutex::default() });
         let router = Router::new()
             .route(SERVICE_PATH, get(async |State(worker): State<Arc<Self>>| Json(worker.service.lock().clone())))
+            .route(&format!("{VERSIONS_PATH}/{{version}}"), get(forward_version))
             .route(FETCH_PATH, post(forward_fetch))
             .route(EXPIRY_PATH, post(forward_query))
-            .route(LAST_LISTING_PATH, post(forward_query))
+            .route(NAMED_LISTING_PATH, post(forward_query))
             .route(UPLOAD_PATH, post(apply_and_reject_upload));
         tokio::spawn(serve_https(listener, tls, router.with_state(worker.clone()), MAX_CONNECTIONS));
         (worker, phone)
@@ -70,6 +71,13 @@ fn get_token(headers: &HeaderMap) -> &str {
 async fn forward_fetch(State(worker): State<Arc<DeviatingWorker>>, headers: HeaderMap, body: Bytes) -> Response {
     *worker.fetch_count.lock() += 1;
     forward_request(&worker.cluster, FETCH_PATH, &headers, &body).await
+}
+
+async fn forward_version(State(worker): State<Arc<DeviatingWorker>>, Path(name): Path<String>) -> Response {
+    match worker.cluster.connection.get_version(Party::Leader, name.parse().ok().map(Version)).await {
+        Ok(version) => Json(version).into_response(),
+        Err(error) => Failure { code: ErrorCode::NotFound, detail: error.to_string() }.into_response(),
+    }
 }
 
 async fn forward_query(

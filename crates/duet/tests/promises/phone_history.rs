@@ -96,6 +96,7 @@ async fn a_rater_counts_once_after_a_change_expires_its_upload() {
 async fn the_helper_signs_no_expiry_of_an_upload_that_is_listed_or_can_be() {
     let cluster = start_cluster(1).await;
     let [mut listed_phone, mut unlisted_phone] = [(); 2].map(|()| open_phone(&cluster, &MemoryStorage::default()));
+    unlisted_phone.set_token(cluster.nodes.issue_token("another listener", &unlisted_phone.get_public_key()));
     let (listed, unlisted) = (prepare_session(&mut listed_phone).await, prepare_session(&mut unlisted_phone).await);
     listed_phone.flush_outbox().await.unwrap();
     listed_phone.wait_for_publication().await.unwrap();
@@ -107,6 +108,33 @@ async fn the_helper_signs_no_expiry_of_an_upload_that_is_listed_or_can_be() {
         publish_other_rounds(&cluster, 1).await;
     }
     assert_eq!(query_expiry(&listed_phone, &unlisted).await, Some(ErrorCode::Unauthorized));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_outbox_expires_once_another_upload_of_its_subject_is_published() {
+    let cluster = start_cluster(1).await;
+    let [mut old_phone, mut new_phone] = [(); 2].map(|()| open_phone(&cluster, &MemoryStorage::default()));
+    let query = prepare_session(&mut old_phone).await;
+    assert_eq!(run_sessions(&cluster, &mut new_phone, &RATINGS, 1).await, [1; 3]);
+    assert_eq!(old_phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
+    assert_eq!(query_expiry(&old_phone, &query).await, None);
+    assert_eq!(run_sessions(&cluster, &mut old_phone, &RATINGS, 2).await, [1; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_tells_a_discarded_upload_from_a_lost_one() {
+    let (cluster, mut storage) = (start_cluster(1).await, MemoryStorage::default());
+    let mut phone = open_phone(&cluster, &storage);
+    let mut rng = SeedableRng::seed_from_u64(1);
+    let input = phone.fetch_training_input(&RATINGS[..1], &mut rng).await.unwrap();
+    phone.prepare_upload(input, rng).await.unwrap();
+    cluster.send_request(phone.get_token().unwrap(), &phone.get_outbox().await.unwrap().unwrap()).await.unwrap();
+    phone.opt_out().await.unwrap();
+    phone.opt_in().await.unwrap();
+    let backup = storage.load().unwrap().unwrap();
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS[..2], 1).await, [1, 1, 0]);
+    storage.store(backup).unwrap();
+    assert_eq!(run_sessions(&cluster, &mut open_phone(&cluster, &storage), &RATINGS[..2], 2).await, [1, 1, 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,6 +199,7 @@ async fn a_listing_that_no_log_has_outlasts_the_replacement_of_each_disk_in_turn
         let bytes = std::fs::read(node.data_directory.join("listings-v2")).unwrap();
         assert!(bytes.chunks_exact(28).any(|record| record[..8] == fields[..8]), "{} lacks the listing", node.id);
     }
+    publish_other_rounds(&cluster, 1).await;
     let mut phone = open_phone(&cluster, &MemoryStorage::default());
     assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 1).await, [0; 3]);
 }

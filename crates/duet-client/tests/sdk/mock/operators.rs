@@ -1,6 +1,6 @@
 //! The protocol logic of the mock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use duet_dpf::{Backend, Evaluator, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, serve_row};
@@ -68,8 +68,15 @@ pub struct Operators {
     pub versions: Vec<(SignedVersion, Vec<Row>)>,
     /// For each future restore, the total number of fetches that precede it, and its rows.
     pub scheduled_restores: VecDeque<(usize, Vec<Row>)>,
-    /// Whether all phones have one subject. Otherwise no listing query finds an upload.
+    /// Whether all phones have one subject. Otherwise no listing query finds an upload, and no upload supersedes another.
     pub has_one_subject: bool,
+    /// The rows that each upload of that subject changes, whether it is listed or not.
+    pub changed_rows: BTreeMap<UploadId, Vec<u32>>,
+    pub listing_query_count: usize,
+    /// This many of the first listings name no upload, like those of 0.5.0.
+    pub unnamed_listing_count: usize,
+    /// The fault of the next upload, before any of `faults`.
+    pub upload_fault: Option<Fault>,
     /// Whether the leader signs each expiry, last listing and index in the helper's place.
     pub forges_statements: bool,
     /// The failure of every outcome query and expiry query.
@@ -140,6 +147,10 @@ impl Operators {
             versions,
             scheduled_restores: VecDeque::new(),
             has_one_subject: false,
+            changed_rows: BTreeMap::new(),
+            listing_query_count: 0,
+            unnamed_listing_count: 0,
+            upload_fault: None,
             forges_statements: false,
             query_failure: None,
             change_count: 0,
@@ -198,13 +209,24 @@ impl Operators {
         (0..self.deployment.get_parameters().max_staleness).for_each(|_| self.publish_version());
     }
 
-    pub(super) fn answer_outcome_query(&self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
+    /// Lists an upload if it can still enter a round.
+    pub fn deliver_upload(&mut self, request: &Request) {
+        if self.find_round(request.get_upload_id()).is_none() && self.find_refusal(request).is_none() {
+            self.commit_upload(request);
+        }
+    }
+
+    pub(super) fn take_fault(&mut self, kind: RequestKind) -> Option<Fault> {
+        self.upload_fault.take_if(|_| kind == RequestKind::Upload).or_else(|| self.faults.pop_front())
+    }
+
+    pub(super) fn answer_outcome_query(&mut self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
         self.query_failure.map_or(Ok(()), Err)?;
         let round = self.find_round(query.upload_id).ok_or(ErrorCode::Expired)?;
         Ok(self.create_ack(query.upload_id, round).encode())
     }
 
-    pub(super) fn answer_expiry_query(&self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
+    pub(super) fn answer_expiry_query(&mut self, query: OutcomeQuery) -> Result<Vec<u8>, ErrorCode> {
         self.query_failure.map_or(Ok(()), Err)?;
         if !self.forges_statements && self.find_round(query.upload_id).is_some() {
             return Err(ErrorCode::NotFound);
@@ -215,10 +237,19 @@ impl Operators {
         Ok(encode(&self.derive_receipt_key(!self.forges_statements).sign(self.deployment.get_id(), &Expiry(query))))
     }
 
-    pub(super) fn answer_listing_query(&self, _: ListingQuery) -> Result<Vec<u8>, ErrorCode> {
+    pub(super) fn answer_listing_query(&mut self, _: ListingQuery) -> Result<Vec<u8>, ErrorCode> {
+        self.listing_query_count += 1;
         let index = self.lists.iter().rposition(|list| !list.is_empty()).filter(|_| self.has_one_subject);
         let upload_count = self.lists.concat().len() as u32;
-        let listing = index.map(|index| LastListing { round: Round(index as u64), upload_count });
+        let listing = index.map(|index| NamedListing {
+            round: Round(index as u64),
+            upload_count,
+            upload_prefix: self.lists[index][0]
+                .0
+                .first_chunk()
+                .copied()
+                .filter(|_| upload_count as usize > self.unnamed_listing_count),
+        });
         let key = self.derive_receipt_key(!self.forges_statements);
         Ok(encode(&listing.map(|listing| SignedListing::new(&key, &self.deployment, TOKEN, listing))))
     }
@@ -233,7 +264,17 @@ impl Operators {
     }
 
     fn is_expired(&self, base_version: Version) -> bool {
+        let mut published_lists = self.lists[..self.lists.len() - 1].iter().skip(base_version.0 as usize);
         self.versions.len() as u64 > base_version.0 + u64::from(self.deployment.get_parameters().max_staleness)
+            || self.has_one_subject && published_lists.any(|list| !list.is_empty())
+    }
+
+    fn find_refusal(&self, upload: &Request) -> Option<ErrorCode> {
+        match self.find_round(upload.get_upload_id()) {
+            Some(_) => None,
+            None if self.is_expired(upload.get_header().version) => Some(ErrorCode::Expired),
+            None => (self.has_one_subject && !self.lists.last()?.is_empty()).then_some(ErrorCode::DeviceBusy),
+        }
     }
 
     fn create_ack(&self, upload_id: UploadId, round: Round) -> Ack {
@@ -259,19 +300,19 @@ impl Operators {
         let request = Request::decode(&self.deployment, kind, body).unwrap();
         request.verify_signature().unwrap();
         self.requests.push(request.clone());
+        if kind == RequestKind::Upload && self.has_one_subject {
+            let rows = (0..).zip(self.evaluate_upload(&request)).filter(|(_, row)| *row != [0; _]);
+            self.changed_rows.insert(request.get_upload_id(), rows.map(|(index, _)| index).collect());
+        }
         match (fault, kind) {
             (Some(Fault::Error(code)), _) => Err(code),
             (Some(Fault::FalseRejection), RequestKind::Upload) => {
-                self.commit_upload(&request);
+                self.deliver_upload(&request);
                 Err(ErrorCode::Expired)
             }
-            (_, RequestKind::Upload)
-                if self.is_expired(request.get_header().version)
-                    && self.find_round(request.get_upload_id()).is_none() =>
-            {
-                Err(ErrorCode::Expired)
+            (_, RequestKind::Upload) => {
+                self.find_refusal(&request).map_or_else(|| Ok(self.answer_upload(&request, fault).encode()), Err)
             }
-            (_, RequestKind::Upload) => Ok(self.answer_upload(&request, fault).encode()),
             _ if request.get_header().version.0 >= self.versions.len() as u64 => Err(ErrorCode::UnknownVersion),
             _ => {
                 let response = self.answer_fetch(&request, fault);
@@ -323,15 +364,24 @@ impl Operators {
     }
 
     fn commit_upload(&mut self, request: &Request) {
+        let rows = self.evaluate_upload(request);
+        for (lane, term) in self.next_rows.as_flattened_mut().iter_mut().zip(rows.as_flattened()) {
+            *lane = lane.wrapping_add(*term);
+        }
+        self.lists.last_mut().unwrap().push(request.get_upload_id());
+    }
+
+    fn evaluate_upload(&self, request: &Request) -> Vec<Row> {
+        let mut rows = vec![[0_i32; LANE_COUNT]; self.next_rows.len()];
         for (party, sign) in PARTIES.into_iter().zip([1, -1]) {
             let opening_key = self.derive_opening_key(request, party);
             let key = request.open_update(self.deployment.get_catalog(), party, &opening_key).unwrap();
             let share = self.evaluator.sum_shares(&[&key]).unwrap();
-            for (lane, term) in self.next_rows.as_flattened_mut().iter_mut().zip(share.as_flattened()) {
+            for (lane, term) in rows.as_flattened_mut().iter_mut().zip(share.as_flattened()) {
                 *lane = lane.wrapping_add(term.wrapping_mul(sign));
             }
         }
-        self.lists.last_mut().unwrap().push(request.get_upload_id());
+        rows
     }
 
     fn derive_opening_key(&self, request: &Request, party: Party) -> OpeningKey {

@@ -13,8 +13,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use duet_protocol::http::{
-    EXPIRY_PATH, ErrorCode, FETCH_PATH, INDEX_PATH, LAST_LISTING_PATH, LISTS_PATH, OUTCOME_PATH, Problem, SERVICE_PATH,
-    ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
+    EXPIRY_PATH, ErrorCode, FETCH_PATH, INDEX_PATH, LISTS_PATH, NAMED_LISTING_PATH, OUTCOME_PATH, Problem,
+    SERVICE_PATH, ServiceInfo, ServiceQuery, TREE_HEADER, UPLOAD_PATH, VERSIONS_PATH, Window,
 };
 use duet_protocol::{RequestKind, encode_list};
 use duet_transport::{Tls, serve_https};
@@ -44,7 +44,7 @@ impl MockWorker {
             .route(INDEX_PATH, get(async |State(operators): SharedOperators| Json(operators.lock().sign_index())))
             .route(OUTCOME_PATH, post(|state, body| answer_query(state, body, Operators::answer_outcome_query)))
             .route(EXPIRY_PATH, post(|state, body| answer_query(state, body, Operators::answer_expiry_query)))
-            .route(LAST_LISTING_PATH, post(|state, body| answer_query(state, body, Operators::answer_listing_query)))
+            .route(NAMED_LISTING_PATH, post(|state, body| answer_query(state, body, Operators::answer_listing_query)))
             .route(&format!("{VERSIONS_PATH}/{{version}}"), get(answer_version))
             .route(&format!("{LISTS_PATH}/{{round}}"), get(answer_list))
             .with_state(operators);
@@ -99,7 +99,7 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
     }
     operators.lock().ticket_count +=
         usize::from(headers.get(duet_protocol::http::REFUSAL_TICKET_HEADER).is_some_and(|value| value == "ticket"));
-    let fault = operators.lock().faults.pop_front();
+    let fault = operators.lock().take_fault(kind);
     match fault {
         Some(Fault::EarlyError(code)) => return create_problem(code),
         Some(Fault::Overload(window)) => return create_problem_with_window(ErrorCode::Overloaded, Some(window)),
@@ -142,9 +142,9 @@ async fn answer_post(State(operators): SharedOperators, kind: RequestKind, heade
 async fn answer_query<T: borsh::BorshDeserialize>(
     State(operators): SharedOperators,
     body: Bytes,
-    answer: fn(&Operators, T) -> Result<Vec<u8>, ErrorCode>,
+    answer: fn(&mut Operators, T) -> Result<Vec<u8>, ErrorCode>,
 ) -> Response {
-    answer(&operators.lock(), duet_protocol::decode(&body).unwrap()).map_or_else(create_problem, Vec::into_response)
+    answer(&mut operators.lock(), duet_protocol::decode(&body).unwrap()).map_or_else(create_problem, Vec::into_response)
 }
 
 async fn answer_service(State(operators): SharedOperators, Query(query): Query<ServiceQuery>) -> Json<ServiceInfo> {

@@ -60,13 +60,24 @@ impl Chain {
     /// Returns the state for the other operator to adopt. It has only the latest records and those of retained models
     /// and operator updates, so that its size does not depend on the retention of lists.
     pub fn export_checkpoint(&self) -> Checkpoint {
-        let Checkpoint { head, summary, batches, segments, lists, hour_marks, history, manifests, operator_updates } =
-            &self.state;
+        let Checkpoint {
+            head,
+            summary,
+            devices,
+            batches,
+            segments,
+            lists,
+            hour_marks,
+            history,
+            manifests,
+            operator_updates,
+        } = &self.state;
         let versions =
             history.keys().rev().take(RECORDS_PER_MESSAGE).chain(manifests.keys()).chain(operator_updates.keys());
         Checkpoint {
             head: head.clone(),
             summary: summary.clone(),
+            devices: devices.clone(),
             batches: batches.clone(),
             segments: segments.clone(),
             lists: lists.clone(),

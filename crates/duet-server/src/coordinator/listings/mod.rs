@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use duet_consensus::spawn_blocking;
 use duet_ledger::Chain;
-use duet_protocol::{DeviceId, LastListing, Round};
+use duet_protocol::{DeviceId, Round};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -59,10 +59,6 @@ impl Listings {
         let (table, gap) = self.lock_table()?;
         ensure!(gap.is_none(), "this coordinator is still copying its listings");
         Ok(table.get_listing(device))
-    }
-
-    pub(super) fn get_listing(&self, device: DeviceId) -> Result<Option<LastListing>> {
-        Ok(self.find_listing(device)?.map(|listing| listing.last))
     }
 
     pub(super) fn is_complete(&self) -> bool {

@@ -50,7 +50,7 @@ impl Ingest {
     pub(super) fn create_expiry_failure(&self, base_version: Version) -> Failure {
         let max_staleness = self.identity.deployment.get_parameters().max_staleness;
         let detail = format!(
-            "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes a restore, a change of parameters or an abandonment"
+            "the upload is in no round, and version {base_version} is past max_staleness={max_staleness} or precedes another upload of the token's subject, a restore, a change of parameters, an abandonment or an upgrade"
         );
         Failure::new(ErrorCode::Expired, detail)
     }
@@ -181,6 +181,11 @@ pub(super) fn create_decline_failure(decline: Decline, base_version: Version) ->
         Decline::VoidSegment => Failure::new(ErrorCode::Unavailable, "the upload reached the ledger too late"),
         Decline::UnknownVersion => create_unknown_version_failure(base_version),
         Decline::DeviceBusy => create_device_busy_failure(),
+        // After `DeviceBusy` the phone would wait for the open round, which is a later one.
+        Decline::DeviceSealed => Failure::new(
+            ErrorCode::UnknownVersion,
+            "the round that holds another upload of the device is not published",
+        ),
         Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
         Decline::DeviceLimit => Failure::new(
             ErrorCode::DeviceLimit,

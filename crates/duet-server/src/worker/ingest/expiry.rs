@@ -40,8 +40,8 @@ impl Ingest {
     /// Succeeds only if this operator's own ledger and lists show that the upload is in no round and can enter none.
     async fn check_expiry(&self, query: &OutcomeQuery, token: &Token) -> Finding<()> {
         let &OutcomeQuery { device_key, upload_id, base_version } = query;
-        token.claims.authorize_key(&device_key)?;
-        let status = self.uplink.call_with_retry(GetUploadStatus { upload_id, base_version }, TIMING.query_timeout);
+        let request = GetUploadStatus { upload_id, device: token.claims.authorize_key(&device_key)?, base_version };
+        let status = self.uplink.call_with_retry(request, TIMING.query_timeout);
         let is_listed = match status.await.map_err(|error| Failure::from_outage("the ledger is unreachable", error))? {
             UploadStatus::Listed => true,
             UploadStatus::Undecided => {

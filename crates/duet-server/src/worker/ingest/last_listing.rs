@@ -7,13 +7,16 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_control::TIMING;
-use duet_protocol::{LastListing, ListingQuery, SignedListing};
+use duet_protocol::{LastListing, ListingQuery, NamedListing, SignedListing};
 use duet_transport::Side;
 
 use super::Ingest;
 use crate::Failure;
-use crate::api::{GetLastListing, SignLastListing};
+use crate::api::{GetLastListing, Listing, SignLastListing};
 use crate::worker::keyring::Token;
+
+/// One listing as phones of 0.5.0 read it, and as later ones do.
+type SignedListings = (SignedListing, SignedListing<NamedListing>);
 
 impl Ingest {
     /// Leader: returns the helper's last listing if the leader's own is in `query.min_round` or later.
@@ -21,8 +24,8 @@ impl Ingest {
         &self,
         query: ListingQuery,
         token: Token,
-    ) -> Result<Option<SignedListing>, Failure> {
-        if self.get_last_listing(&token).await?.is_none_or(|listing| listing.round < query.min_round) {
+    ) -> Result<Option<SignedListings>, Failure> {
+        if self.get_last_listing(&token).await?.is_none_or(|listing| listing.last.round < query.min_round) {
             return Ok(None);
         }
         let helpers = self.network.list_neighbors(Side::Peer, |_| true);
@@ -32,17 +35,25 @@ impl Ingest {
     pub(super) async fn handle_sign_last_listing(
         self: Arc<Self>,
         SignLastListing { token }: SignLastListing,
-    ) -> Result<Result<Option<SignedListing>, Failure>> {
+    ) -> Result<Result<Option<SignedListings>, Failure>> {
         let sign = async {
             let listing = self.get_last_listing(&self.keyring.verify_token(token.clone())?).await?;
             let receipt_key = self.keyring.get_secrets()?.derive_receipt_key();
-            Ok(listing.map(|listing| SignedListing::new(&receipt_key, &self.identity.deployment, &token, listing)))
+            Ok(listing.map(|Listing { last, upload_prefix }| {
+                let (deployment, LastListing { round, upload_count }) = (&self.identity.deployment, last);
+                let named = NamedListing { round, upload_count, upload_prefix };
+                (
+                    SignedListing::new(&receipt_key, deployment, &token, last),
+                    SignedListing::new(&receipt_key, deployment, &token, named),
+                )
+            }))
         };
         Ok(sign.await)
     }
 
-    async fn get_last_listing(&self, token: &Token) -> Result<Option<LastListing>, Failure> {
-        let request = GetLastListing { device: token.claims.get_subject() };
+    async fn get_last_listing(&self, token: &Token) -> Result<Option<Listing>, Failure> {
+        let request =
+            GetLastListing { device: token.claims.get_subject(), next_version: self.view.get_status()?.next_version };
         let result = self.uplink.call_with_retry(request, TIMING.query_timeout).await;
         result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))
     }

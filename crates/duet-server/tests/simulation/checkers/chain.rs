@@ -121,8 +121,19 @@ impl ChainChecker {
                 assert!(window.contains(&round.0), "{id} entered round {round}, outside {window:?}");
                 assert_eq!(*device, upload.device, "{id} is listed with another device");
                 assert!(devices.insert(device), "a device has two uploads in round {round}");
+                assert!(
+                    !self.is_superseded(upload, round),
+                    "{id} is in round {round}, and its base version lacks an upload of its device"
+                );
             }
         }
+    }
+
+    /// Returns whether the rule keeps `upload` out of `round`, because its device is in an earlier one that its base version lacks.
+    pub fn is_superseded(&self, upload: &Upload, round: Round) -> bool {
+        let batches = (upload.base_version.0..round.0).filter_map(|round| self.batches.get(&Round(round))).flatten();
+        self.topology.deployment.get_parameters().learning.rule != duet_model::Rule::AppSupplied
+            && batches.flat_map(|batch| &batch.uploads).any(|(_, device)| *device == upload.device)
     }
 
     fn list_uploads(&self, round: Round) -> Vec<UploadId> {
