@@ -287,6 +287,8 @@ pub struct BaseShard {
     pub replacement: Option<(u64, Digest)>,
     /// Which rows have no track in the next version.
     pub assignment: duet_model::RowAssignment,
+    /// The `assigned_row_count` of the preceding version. The rows that a lower one leaves without a track are cleared.
+    pub previous_assigned_row_count: u32,
 }
 
 /// The inputs of a shard that a growth adds, or whose bounds it changes. The `hash` of its [`BaseShard`] is theirs.

@@ -118,9 +118,10 @@ impl TrackStatus {
         if self.is_seeded() { Self::SeededAndRemoved } else { Self::Removed }
     }
 
-    /// Returns the status of the row `row_index` in a version that has `assignment`.
+    /// Returns the status of the row `row_index` in a version that has `assignment`. A removal is final.
     pub fn update_assignment(self, row_index: u32, assignment: RowAssignment) -> Self {
         match self {
+            _ if self.is_removed() => self,
             _ if row_index >= assignment.assigned_row_count => Self::Unassigned,
             _ if Some(row_index) == assignment.quality_row => self.add_removal(),
             Self::Unassigned => Self::Active,

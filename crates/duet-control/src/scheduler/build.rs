@@ -99,6 +99,7 @@ impl Build {
                 origin => Some((origin, *update.parts.get(&index)?)),
             }),
             assignment,
+            previous_assigned_row_count: chain.get_unassigned_rows().start,
         };
         self.bases = (0..).zip(&manifest.shards).map(create_base).collect();
         self.growth_inputs = grow_bases(&mut self.bases, parameters.get_geometry(), chain.get_next_geometry());

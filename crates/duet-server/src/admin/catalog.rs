@@ -1,13 +1,14 @@
 //! The leader's administrator adds and removes tracks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_control::CatalogObstacle;
 use duet_ledger::{AgreedCatalogUpdate, CatalogUpdate};
-use duet_model::{Gram, Seed};
+use duet_model::{ACTIVITY_LANE, Gram, Seed, accepts_seed};
 use duet_protocol::{CatalogChange, Digest, Party, UpdatePart, hash_bytes};
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +48,7 @@ pub struct CatalogOutcome {
 struct PreparedUpdate {
     update: Arc<CatalogUpdate>,
     parts: Vec<Vec<u8>>,
+    are_rows_checked: bool,
     distribution_time: Option<Instant>,
 }
 
@@ -83,7 +85,7 @@ impl Admin {
                     Some(prepared) => prepared,
                     None => prepared.insert(self.prepare_catalog_update(&status, request, input_hash)?),
                 };
-                self.propose_catalog_update(prepared).await
+                self.propose_catalog_update(prepared, request).await
             } else {
                 Ok(Err(CatalogObstacle::Conflict))
             };
@@ -145,11 +147,51 @@ impl Admin {
             change,
             parts: parts.iter().map(|(&index, bytes)| (index, hash_bytes(bytes))).collect(),
         };
-        Ok(PreparedUpdate { update: update.into(), parts: parts.into_values().collect(), distribution_time: None })
+        Ok(PreparedUpdate {
+            update: update.into(),
+            parts: parts.into_values().collect(),
+            are_rows_checked: false,
+            distribution_time: None,
+        })
+    }
+
+    /// Returns why the latest version's rows at `indices` cannot take new tracks with `seeds`.
+    async fn find_used_row(&self, indices: Range<u32>, seeds: &[Option<Seed>]) -> Result<Option<String>> {
+        let statuses = indices.clone().zip(self.download_statuses(indices.clone()).await?);
+        if let Some((index, _)) = statuses.rev().find(|(_, status)| status.is_removed()) {
+            return Ok(Some(format!(
+                "row {index} holds a removed track; both operators can skip it with `duet parameters --assigned-rows {}`",
+                index + 1
+            )));
+        }
+        let version = self.get_head().await?.context("no version is published yet")?.record.version;
+        let rows = self.open_model(version).await?.read_rows(indices.clone()).await?;
+        let used =
+            indices.zip(rows.iter().zip(seeds)).rev().find(|(_, (row, seed))| seed.is_some() && !accepts_seed(row));
+        Ok(used.map(|(index, (row, _))| {
+            format!(
+                "row {index} takes no seed, because it has {} contributions; both operators can skip it with `duet parameters \
+                 --assigned-rows {}`, and lowering that again clears the rows",
+                row[ACTIVITY_LANE],
+                index + 1
+            )
+        }))
     }
 
     /// Proposes the update once, and stores its parts if the leader's workers lack them.
-    async fn propose_catalog_update(&self, prepared: &mut PreparedUpdate) -> Result<Result<(), CatalogObstacle>> {
+    async fn propose_catalog_update(
+        &self,
+        prepared: &mut PreparedUpdate,
+        request: &CatalogRequest,
+    ) -> Result<Result<(), CatalogObstacle>> {
+        if let (CatalogRequest::Add { seeds, .. }, false) = (request, prepared.are_rows_checked) {
+            if let Some(cause) = self.find_used_row(prepared.update.change.get_added_rows(), seeds).await? {
+                // The rows may be those of a concurrent addition.
+                let is_current = self.get_catalog_status().await?.update_count == prepared.update.sequence_number;
+                return Ok(Err(if is_current { CatalogObstacle::Refused(cause) } else { CatalogObstacle::Conflict }));
+            }
+            prepared.are_rows_checked = true;
+        }
         let request = ProposeCatalogUpdate { update: prepared.update.clone() };
         let result = self.primary.call(request, CALL_TIMEOUT).await?;
         if result == Err(CatalogObstacle::MissingParts)

@@ -255,6 +255,11 @@ impl EmbeddingFile {
         self.version.filter(|_| self.deployment_id.as_deref() == Some(deployment_id))
     }
 
+    /// Returns the number of components of each embedding in the file.
+    pub fn get_column_count(&self) -> usize {
+        self.embeddings.shape[1]
+    }
+
     /// Returns whether the file has every field of a [`Track`].
     pub fn is_complete(&self) -> bool {
         self.embeddings.shape[1] == DIMENSION && self.biases.is_some() && self.rater_counts.is_some()

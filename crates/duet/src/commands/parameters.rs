@@ -7,6 +7,7 @@ use duet_protocol::{MutableParameters, ParameterOptions};
 use duet_server::CosignedChange;
 use duet_server::api::LedgerStatus;
 
+use super::catalog::review_boundary;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
 use crate::runtime;
@@ -57,7 +58,7 @@ struct NewValues {
     /// The most uploads of one device that may fail the range check in an epoch, up to 255; 0 is no limit
     #[arg(long, value_name = "UPLOADS")]
     max_device_failures: Option<u8>,
-    /// The first rows, which have tracks without `duet catalog add`. Rows that it has assigned stay so
+    /// The first rows, which have tracks without `duet catalog add`. Rows that it has assigned stay so, and a lower value clears the others
     #[arg(long, value_name = "ROWS")]
     assigned_rows: Option<u32>,
     /// An assigned row for the quality signal. It counts as removed for good, so the app must map no track to it
@@ -142,6 +143,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         operator.get_config().check_changed_parameters(parameters)?;
         let approval = approval?;
+        review_boundary(&admin, &operator.load_deployment()?, parameters).await?;
         if let Some(size) = released_size {
             println!(
                 "If the open round is still below its minimum of {min_round_size} uploads a day after its first, this change \

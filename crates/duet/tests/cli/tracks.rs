@@ -8,6 +8,7 @@ use duet_local::{LocalCluster, NodeRole};
 use duet_model::TrackStatus::{Active, Removed, Seeded, SeededAndRemoved, Unassigned};
 use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Row, Rule, Settings, TrackStatus};
 use duet_protocol::{OperatorUpdate, Party, SignedRemoval, UpdatePart, Version, hash_bytes};
+use duet_server::{Approval, CosignedChange};
 use duet_training::model_file::export_embeddings;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -116,8 +117,14 @@ async fn an_index_from_before_catalog_updates_serves_refreshes_without_the_remov
     }
     let (connection, worker) = (&phones.connection, phones.connection.choose_worker(None).await.unwrap());
     for (index_version, expected) in [(0, &[997, 998, 999, 1199][..]), (1, &[997, 1199]), (2, &[997, 1199]), (3, &[])] {
-        assert_eq!(connection.get_removed_rows(&worker, Version(index_version)).await.unwrap().rows, expected);
+        assert_eq!(
+            connection.get_removed_rows(&worker, Version(index_version), Version(3)).await.unwrap().rows,
+            expected
+        );
     }
+    // A worker that is behind the phone's rows does not claim that nothing else was removed.
+    let error = connection.get_removed_rows(&worker, Version(3), Version(4)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(duet_client::ErrorCode::UnknownVersion));
     let admin = cluster.get_admin(Party::Leader).unwrap();
     let (update, parts) = admin.download_operator_updates(Version(1)).await.unwrap().remove(0);
     let other_part = UpdatePart { removed_rows: vec![7], ..UpdatePart::default() };
@@ -188,12 +195,14 @@ async fn batches_with_equal_files_get_distinct_rows() {
     outputs.sort();
     assert_eq!(outputs.concat(), format_rows(1020..1040));
 
-    // One seed identifies a file, so a repetition adds nothing unless it has a new batch ID.
+    // A placeholder can stand for other tracks, so its repetition needs a batch ID.
     let seeded_row = std::array::from_fn(|lane| i32::from(lane < DIMENSION));
-    export_embeddings(&path.join("mixed.npy"), &Settings::default(), None, &[[0; LANE_COUNT], seeded_row]).unwrap();
+    export_embeddings(&path.join("mixed.npy"), &Settings::default(), None, &[seeded_row; 2]).unwrap();
+    assert_eq!(add_tracks("mixed.npy").await, format_rows(1040..1042));
+    let arguments = format_command(&cluster, Party::Leader, "catalog add mixed.npy");
+    assert_failure(path, &arguments, "got the rows 1040 to 1041").await;
     for (arguments, expected_rows) in [
-        ("mixed.npy", 1040..1042),
-        ("mixed.npy", 1040..1042),
+        ("mixed.npy --batch-id a", 1042..1044),
         ("mixed.npy --batch-id a", 1042..1044),
         ("zeros.npy --batch-id a", 1044..1054),
         ("zeros.npy --batch-id b", 1054..1064),
@@ -201,6 +210,80 @@ async fn batches_with_equal_files_get_distinct_rows() {
     ] {
         assert_eq!(add_tracks(arguments).await, format_rows(expected_rows), "{arguments}");
     }
+}
+
+/// Publishes 9 contributions to `row`, which is one more than a row that takes a seed may have.
+async fn contribute_to_row(phones: &Phones, row: u32) {
+    let upload = async |_| {
+        let mut phone = phones.open_phone(MemoryStorage::default());
+        let version = phone.fetch_rows(&[row]).await.unwrap().version;
+        phone
+            .prepare_rows(version, vec![(row, std::array::from_fn(|lane| (lane <= ACTIVITY_LANE).into()))])
+            .await
+            .unwrap();
+        phone.flush_outbox().await.unwrap();
+        phone.wait_for_publication().await.unwrap();
+    };
+    futures::future::join_all((0..9).map(upload)).await;
+}
+
+async fn set_assigned_rows(path: &Path, cluster: &LocalCluster, row_count: u32) -> String {
+    let (mut output, admin) = (String::new(), cluster.get_admin(Party::Leader).unwrap());
+    for party in [Party::Helper, Party::Leader] {
+        output =
+            run_duet(path, &format_command(cluster, party, &format!("parameters --assigned-rows {row_count}"))).await;
+    }
+    let is_published = async || admin.get_catalog_status().await.unwrap().unassigned_rows.start == row_count;
+    wait_until("the boundary has moved", is_published).await;
+    output
+}
+
+#[tokio::test]
+async fn a_lower_boundary_clears_its_rows_and_a_row_in_use_fails_an_addition() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let (path, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
+    let (phones, add_command) =
+        (Phones::open(path).remove_send_limit(), format_command(&cluster, Party::Leader, "catalog add new.npy"));
+    let download_rows =
+        async || admin.download_model(admin.get_head().await.unwrap().unwrap().record.version).await.unwrap();
+    write_tracks(path, "new.npy", 10, 1);
+    contribute_to_row(&phones, 995).await;
+    contribute_to_row(&phones, 1005).await;
+    assert_failure(path, &add_command, "row 1005 takes no seed, because it has 9 contributions").await;
+
+    let mut expected = download_rows().await;
+    expected[990..1000].fill([0; LANE_COUNT]);
+    let output = set_assigned_rows(path, &cluster, 990).await;
+    assert!(output.contains("clears the rows 990 to 999") && output.contains(" 9 counted"), "{output}");
+    assert!(download_rows().await == expected);
+    assert_eq!(run_duet(path, &add_command).await, format_rows(990..1000));
+    assert_eq!(admin.download_statuses(990..1000).await.unwrap(), [Seeded; 10]);
+}
+
+#[tokio::test]
+async fn no_boundary_gives_a_removed_row_to_another_track() {
+    let (directory, cluster) = start_cluster(Rule::BuiltIn).await;
+    let (path, admin) = (directory.path(), cluster.get_admin(Party::Leader).unwrap());
+    let format_leader_command = |arguments| format_command(&cluster, Party::Leader, arguments);
+    write_tracks(path, "new.npy", 10, 1);
+    run_duet(path, &format_leader_command("catalog remove --rows 995")).await;
+    assert_failure(path, &format_leader_command("parameters --assigned-rows 990"), "at least 996").await;
+
+    // A removal can also be agreed after both commands have read the rows.
+    let status = admin.get_catalog_status().await.unwrap();
+    let mut parameters = status.parameters;
+    parameters.options.assigned_rows = Some(990);
+    for party in [Party::Helper, Party::Leader] {
+        let approval =
+            Approval { sequence_number: status.change_count, change: CosignedChange::SetParameters(parameters) };
+        cluster.get_admin(party).unwrap().approve_change(approval).await.unwrap();
+    }
+    let is_published = async || admin.get_catalog_status().await.unwrap().unassigned_rows.start == 990;
+    wait_until("the boundary has moved", is_published).await;
+    assert_failure(path, &format_leader_command("catalog add new.npy"), "row 995 holds a removed track").await;
+    set_assigned_rows(path, &cluster, 996).await;
+    assert_eq!(run_duet(path, &format_leader_command("catalog add new.npy")).await, format_rows(996..1006));
+    assert_eq!(admin.download_statuses(994..997).await.unwrap(), [Active, Removed, Seeded]);
 }
 
 #[tokio::test]
@@ -211,7 +294,16 @@ async fn bad_input_names_its_cause_and_changes_nothing() {
     write_tracks(path, "many.npy", 1001, 1);
     let long_row = std::array::from_fn(|lane| if lane < DIMENSION { 1024 } else { 0 });
     export_embeddings(&path.join("long.npy"), &Settings::default(), None, &[long_row]).unwrap();
+    let header = format!("{:117}\n", "{'descr': '<f4', 'fortran_order': False, 'shape': (64, 3), }");
+    std::fs::write(
+        path.join("columns.npy"),
+        [&b"\x93NUMPY\x01\x00\x76\x00"[..], header.as_bytes(), &[0; 768]].concat(),
+    )
+    .unwrap();
+    std::fs::write(path.join("indexed.csv"), "0,160\n1,161\n").unwrap();
     for (party, arguments, expected) in [
+        (Party::Leader, "add columns.npy", "the shape is (64, 3)"),
+        (Party::Leader, "remove --rows-file indexed.csv", "line 1 has 2 values"),
         (Party::Helper, "add one.npy", "only the leader"),
         (Party::Leader, "add missing.npy", "missing.npy"),
         (Party::Leader, "add one.npy --prior 16385", "1..=16384"),

@@ -1,5 +1,6 @@
 //! Computes the blobs of one shard of the next version from the preceding version and the round's changes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -36,6 +37,8 @@ pub(super) struct ShardInputs {
     allows_4_bits: bool,
     first_row: u32,
     assignment: RowAssignment,
+    /// The rows that become unassigned.
+    released_rows: Range<u32>,
     base_bytes: Payload,
     updates: Vec<(UpdateOrigin, UpdatePart)>,
     /// In the round of a change of rule, it follows the updates.
@@ -127,6 +130,7 @@ impl ShardUpdater {
             allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(rule, catalog_rows),
             first_row: range.start,
             assignment: base.assignment,
+            released_rows: base.assignment.assigned_row_count..base.previous_assigned_row_count,
             base_bytes: bytes,
             updates: Vec::new(),
             conversion: RuleConversion::new(&settings, &Settings { rule: base.next_rule, ..settings.clone() }),
@@ -166,6 +170,7 @@ impl ShardUpdater {
             allows_4_bits,
             first_row,
             assignment,
+            released_rows,
             base_bytes,
             updates,
             conversion,
@@ -201,6 +206,13 @@ impl ShardUpdater {
                 // A phone's last measurement of the activity lane can be from before a conversion lowered it.
                 guard_state.record_restore(offset, round.0);
                 *row = converted;
+            }
+        }
+        // These rows have received cover, which would keep them from taking a seed.
+        for ((offset, row), status) in (0..).zip(&mut rows).zip(&statuses) {
+            if released_rows.contains(&(first_row + offset)) && !status.is_removed() {
+                fingerprint.add_change(offset, &std::mem::replace(row, [0; LANE_COUNT]).map(i32::wrapping_neg));
+                guard_state.record_restore(offset, round.0);
             }
         }
         let mut check = guard.as_ref().map(|guard| {

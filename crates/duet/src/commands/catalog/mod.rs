@@ -1,10 +1,12 @@
 //! `duet catalog`.
 
+mod boundary;
 mod grow;
 mod tracks;
 
 use anyhow::Result;
 
+pub(super) use self::boundary::review_boundary;
 use crate::operator::ConfigArgument;
 use crate::runtime;
 

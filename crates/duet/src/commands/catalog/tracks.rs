@@ -1,20 +1,20 @@
 //! `duet catalog add` and `duet catalog remove`. Only the added rows go to the standard output.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use duet_config::files;
 use duet_control::WorkerState;
-use duet_model::MAX_SEED_PRIOR;
+use duet_model::{DIMENSION, MAX_SEED_PRIOR, Seed, TrackStatus};
 use duet_protocol::{Digest, Round, hash_bytes};
 use duet_server::{Admin, CatalogOutcome, CatalogRequest};
 use duet_training::model_file::EmbeddingFile;
 use tokio::time::{Instant, sleep};
 
 use crate::operator::ConfigArgument;
-use crate::row_list::parse_selection;
+use crate::row_list::{parse_selection, read_selection};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command stops waiting after this time. The update stays agreed.
@@ -41,7 +41,7 @@ pub struct RemoveArguments {
     /// The indices of the rows, such as 7,100-199
     #[arg(long, value_name = "LIST")]
     rows: Option<String>,
-    /// Read that list from a file, in which white space may also separate the entries
+    /// Read that list from a file, which may instead have one index or range on each line
     #[arg(long, value_name = "FILE")]
     rows_file: Option<PathBuf>,
 }
@@ -52,6 +52,7 @@ pub async fn add_tracks(
 ) -> Result<()> {
     let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
     let file = EmbeddingFile::read(&path, u32::MAX)?;
+    check_orientation(&file).with_context(|| format!("cannot add {}", path.display()))?;
     let changed_parameters = admin.get_catalog_status().await?.parameters;
     let rule = deployment.get_first_parameters().apply_changes(Some(changed_parameters)).learning.rule;
     let typical_count =
@@ -59,11 +60,52 @@ pub async fn add_tracks(
     let mut seeds = file.list_seeds(rule, typical_count).with_context(|| format!("cannot add {}", path.display()))?;
     seeds.iter_mut().flatten().for_each(|seed| seed.prior = prior.unwrap_or(seed.prior));
     let input_hash = identify_batch(&std::fs::read(&path)?, batch_id.as_deref(), seeds.iter().any(Option::is_some));
+    let is_identified = batch_id.is_some() || has_distinct_seeds(&seeds);
+    let has_seeds = Vec::from_iter(seeds.iter().map(Option::is_some));
     let outcome = admin.update_catalog(&CatalogRequest::Add { seeds, input_hash }).await?;
-    let lines = String::from_iter(outcome.update.change.get_added_rows().map(|row| format!("{row}\n")));
+    let rows = outcome.update.change.get_added_rows();
+    ensure!(
+        is_identified || !outcome.is_repeated,
+        "an earlier command with this file got the rows {} to {}, but a file with only one seed or with equal seeds can also \
+         stand for other tracks; use those rows if the tracks are the same, or else give this batch a --batch-id",
+        rows.start,
+        rows.end - 1
+    );
+    let lines = String::from_iter(rows.clone().map(|row| format!("{row}\n")));
     std::io::stdout().write_all(lines.as_bytes()).context("cannot print the rows; repeat the command")?;
-    report_outcome(&admin, outcome).await;
+    if !report_outcome(&admin, outcome).await {
+        return Ok(());
+    }
+    // A round that was sealed before the agreement can have taken a row into use.
+    let statuses =
+        admin.download_statuses(rows.clone()).await.context("cannot confirm the seeds; repeat the command")?;
+    let is_skipped = |(_, (status, has_seed)): &(u32, (TrackStatus, bool))| *has_seed && *status == TrackStatus::Active;
+    let skipped_rows =
+        Vec::from_iter(rows.zip(statuses.into_iter().zip(has_seeds)).filter(is_skipped).map(|(row, _)| row));
+    ensure!(
+        skipped_rows.is_empty(),
+        "the tracks have the printed rows, but {} of them have no seed, because phones already contribute to their rows: \
+         {skipped_rows:?}; remove those tracks and add them again",
+        skipped_rows.len()
+    );
     Ok(())
+}
+
+/// Fails if the matrix is narrower than the model, and could also hold a track in each column. No row is assigned twice.
+fn check_orientation(file: &EmbeddingFile) -> Result<()> {
+    let (row_count, column_count) = (file.get_row_count(), file.get_column_count());
+    ensure!(
+        column_count == DIMENSION || row_count > DIMENSION && column_count > 1,
+        "the shape is ({row_count}, {column_count}), expected one row of {DIMENSION} columns for each track; transpose or \
+         reshape the matrix, or pad its rows with zeros"
+    );
+    Ok(())
+}
+
+/// Returns whether the seeds identify their tracks, unlike a placeholder.
+fn has_distinct_seeds(seeds: &[Option<Seed>]) -> bool {
+    let mut embeddings = HashSet::new();
+    seeds.iter().flatten().all(|seed| embeddings.insert(seed.embedding.map(f32::to_bits))) && embeddings.len() > 1
 }
 
 /// Returns the hash by which the chain recognizes a repeated addition.
@@ -82,22 +124,28 @@ pub async fn remove_tracks(
     RemoveArguments { rows, rows_file }: RemoveArguments,
 ) -> Result<()> {
     let admin = config.open_admin()?;
-    let list = rows_file.as_deref().map(files::read_text).transpose()?.or(rows).unwrap_or_default();
-    let selection = parse_selection(&list, admin.get_catalog_status().await?.unassigned_rows.end as usize)?;
+    let row_count = admin.get_catalog_status().await?.unassigned_rows.end as usize;
+    let selection = match rows_file {
+        Some(path) => read_selection(&path, row_count)?,
+        None => parse_selection(&rows.unwrap_or_default(), row_count)?,
+    };
     let rows = Vec::from_iter((0..).zip(selection).filter_map(|(row, is_selected)| is_selected.then_some(row)));
     ensure!(!rows.is_empty(), "the list names no row");
     report_outcome(&admin, admin.update_catalog(&CatalogRequest::Remove(rows)).await?).await;
     Ok(())
 }
 
-async fn report_outcome(admin: &Admin, CatalogOutcome { update, is_repeated }: CatalogOutcome) {
+/// Returns whether the update is in effect.
+async fn report_outcome(admin: &Admin, CatalogOutcome { update, is_repeated }: CatalogOutcome) -> bool {
     let subject = if is_repeated { "An earlier command had this input" } else { "Agreed" };
     eprintln!("{subject}: {}.", update.change);
     let version = update.round.get_output_version();
-    match wait_for_publication(admin, update.round).await {
+    let cause = wait_for_publication(admin, update.round).await;
+    match &cause {
         None => eprintln!("It is in effect from version {version} on."),
         Some(cause) => eprintln!("It takes effect in version {version}, which is not served yet: {cause}."),
     }
+    cause.is_none()
 }
 
 /// Returns once all active workers serve the version of `round`, or else why they do not.
