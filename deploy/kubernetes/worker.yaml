@@ -77,6 +77,8 @@ spec:
             periodSeconds: 2
           resources:
             requests: {cpu: "4", memory: 6Gi}
+            # Without a limit the worker plans with all of the node's memory.
+            limits: {memory: 6Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -40,7 +40,11 @@ pub fn measure_resources(thread_count: usize, configured_bytes: Option<u64>) -> 
 
 fn read_cgroup_memory_limit(process_directory: &Path) -> Option<u64> {
     let read_limit = |directory: &PathBuf| {
-        ["memory.max", "memory.limit_in_bytes"].iter().find_map(|name| read_number(directory, name, 0))
+        // Above `memory.high` the kernel throttles a process that has no swap until it has all but stopped.
+        ["memory.max", "memory.high", "memory.limit_in_bytes"]
+            .iter()
+            .filter_map(|name| read_number(directory, name, 0))
+            .min()
     };
     list_cgroup_directories(process_directory, "memory").iter().filter_map(read_limit).min()
 }
@@ -119,6 +123,7 @@ mod tests {
         for (groups, mount_root, file_system, limits, expected) in [
             ("0::/slice/duet", "/", "cgroup2", &service_limits[..], Some(200)),
             ("0::/", "/", "cgroup2", &[("memory.max", "300\n")], Some(300)),
+            ("0::/", "/", "cgroup2", &[("memory.max", "300\n"), ("memory.high", "250\n")], Some(250)),
             ("0::/", "/", "cgroup2", &[("memory.max", "max\n")], None),
             ("4:memory:/pod/a\n1:cpu:/\n0::/", "/pod/a", "cgroup", &[("memory.limit_in_bytes", "400\n")], Some(400)),
         ] {
