@@ -22,11 +22,11 @@ pub type PageRows = [ServingRow; PLANE_COUNT];
 /// Defines the index of one version.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct IndexRecord {
-    /// The version of the model from which the index is derived, which is also the index's version.
+    /// The version of the model from which the index is derived, which is also the index's version. Each reissue adds 1.
     pub version: Version,
-    /// The hash of that version's record.
+    /// The hash of that version's record, or zeros if the index is reissued.
     pub record_hash: Digest,
-    /// That record's count of restores and parameter changes. Rows with another count may not match the index.
+    /// The count of restores and parameter changes in the records of the rows that match the index.
     pub change_count: u64,
     /// The BLAKE3 hash of the Borsh encoding of the [`PublicIndex`].
     pub public_hash: Digest,
@@ -61,6 +61,17 @@ impl SignedIndex {
 }
 
 impl IndexRecord {
+    /// Returns whether this index has the tracks of an earlier one.
+    pub fn is_reissued(&self) -> bool {
+        self.record_hash == Digest::default()
+    }
+
+    /// Returns whether this index replaces `other`. A version whose reissued index is lost can get a built one.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let get_rank = |record: &Self| (record.version, record.change_count, !record.is_reissued());
+        get_rank(self) > get_rank(other)
+    }
+
     /// Returns the BLAKE3 hash of each chunk of `pages`, plane by plane.
     pub fn compute_chunk_hashes(pages: &[Page]) -> Vec<Digest> {
         (0..).map_while(|chunk_index| Self::extract_chunk(pages, chunk_index)).map(|bytes| hash_bytes(&bytes)).collect()
@@ -73,6 +84,14 @@ impl IndexRecord {
         let pages = pages.chunks(CHUNK_PAGE_COUNT).nth(chunk_index % chunk_count)?;
         let rows = pages.iter().map(|page| bytemuck::bytes_of(page).as_chunks::<SERVING_ROW_BYTES>().0[plane]);
         Some(Vec::from_iter(rows).into_flattened())
+    }
+
+    /// Writes the `bytes` of the chunk at `position` in `plane` into `pages`, which may be more than the chunk's index has.
+    pub fn insert_chunk(pages: &mut [Page], (plane, position): (usize, usize), bytes: &[u8]) {
+        let rows = bytes.as_chunks::<SERVING_ROW_BYTES>().0;
+        for (page, row) in pages.iter_mut().skip(position * CHUNK_PAGE_COUNT).zip(rows) {
+            bytemuck::bytes_of_mut(page).as_chunks_mut().0[plane] = *row;
+        }
     }
 
     /// Hashes the result of [`Self::compute_chunk_hashes`].

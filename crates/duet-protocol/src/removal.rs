@@ -28,9 +28,9 @@ pub struct RemovedRows {
 }
 
 impl SignedRemoval {
-    /// Returns the path of the removals after `index_version`.
-    pub fn get_path(index_version: Version) -> String {
-        format!("{}/{index_version}", crate::http::REMOVALS_PATH)
+    /// Returns the path of the removals after `index_version`, up to at least `min_version`.
+    pub fn get_path(index_version: Version, min_version: Version) -> String {
+        format!("{}/{index_version}?min_version={min_version}", crate::http::REMOVALS_PATH)
     }
 
     /// Verifies the removals whose encodings are concatenated in `bytes`.

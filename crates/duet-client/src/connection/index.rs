@@ -31,9 +31,15 @@ impl Connection {
         Ok((record.open_public_part(&body).map_err(|cause| worker.reject_response(cause))?, body))
     }
 
-    /// Asks once for the rows that both operators have removed after `index_version`.
-    pub async fn get_removed_rows(&self, worker: &Worker, index_version: Version) -> Result<RemovedRows, Error> {
-        let body = self.get_resource(worker, &SignedRemoval::get_path(index_version), MAX_REMOVAL_BYTES).await?;
+    /// Asks once for the rows that both operators have removed after `index_version`, up to at least `min_version`.
+    pub async fn get_removed_rows(
+        &self,
+        worker: &Worker,
+        index_version: Version,
+        min_version: Version,
+    ) -> Result<RemovedRows, Error> {
+        let body =
+            self.get_resource(worker, &SignedRemoval::get_path(index_version, min_version), MAX_REMOVAL_BYTES).await?;
         SignedRemoval::open_all(self.get_deployment(), &body).map_err(|cause| worker.reject_response(cause))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use duet_model::{Library, OwnTracks, Page, PublicIndex, RatingSessions, TrackCache};
-use duet_protocol::{IndexRecord, MutableParameters, Payload, RemovedRows};
+use duet_protocol::{IndexRecord, MutableParameters, Payload, RemovedRows, Version};
 use tokio::time::Instant;
 
 use super::home_screen::StoredCache;
@@ -102,7 +102,6 @@ impl Phone {
             _ => error,
         };
         let (public, public_part) = self.load_public_index(&record, supplied_part).await.map_err(convert_error)?;
-        let removed_rows = self.get_removed_rows(&record).await.map_err(convert_error)?;
         let rated_rows = Vec::from_iter(library.get_ratings().iter().map(|rating| rating.row));
         let (fetched, _) = self.fetch_rows_and_tree(&rated_rows).await?;
         if fetched.change_count != record.change_count {
@@ -115,6 +114,7 @@ impl Phone {
         let selecting_public = public.clone();
         let own = run_blocking(move || Ok(selecting_public.locate_tracks(&settings, &library, &rows))).await?;
         wait_for_deadline(send_at).await;
+        let removed_rows = self.get_removed_rows(&record, fetched.version).await.map_err(convert_error)?;
         let pages = self.fetch_pages(&record, &own.page_indices).await.map_err(convert_error)?;
         Ok(Candidates {
             record,
@@ -144,10 +144,11 @@ impl Phone {
         Ok(record)
     }
 
-    /// Returns the rows that were removed after the index of `record`. No later fetch gets a version that still has them.
-    async fn get_removed_rows(&mut self, record: &IndexRecord) -> Result<Vec<u32>, Error> {
+    /// Returns the rows that were removed after the index of `record`, from a worker that knows `min_version`. No later fetch gets
+    /// a version that still has them.
+    async fn get_removed_rows(&mut self, record: &IndexRecord, min_version: Version) -> Result<Vec<u32>, Error> {
         let connection = &self.connection;
-        let get_rows = |worker| async move { connection.get_removed_rows(&worker, record.version).await };
+        let get_rows = |worker| async move { connection.get_removed_rows(&worker, record.version, min_version).await };
         let RemovedRows { rows, version } = self.retry_attempt(None, get_rows).await?;
         if !rows.is_empty() {
             self.raise_min_version(version).await?;

@@ -11,8 +11,8 @@ use super::method::{PEER_WORKER, WORKER, define_methods};
 use crate::Failure;
 
 define_methods! {
-    /// Helper: starts to build the index of `version` from its operator's serving tables.
-    Worker StartIndexBuild { version: Version } -> Result<(), Failure>, callers: [PEER_WORKER];
+    /// Helper: starts to build the index of `version` from its operator's serving tables, or to reissue `source` for it.
+    Worker StartIndexBuild { version: Version, source: Option<SignedIndex> } -> Result<(), Failure>, callers: [PEER_WORKER];
     /// Copies the rows of this worker's `range` for a build, and returns the number of their parts.
     Worker CopyIndexRows { version: Version, range: RangeId } -> Result<u32, Failure>, callers: [WORKER];
     /// Returns the term of one copied part in the Gram matrix of a version whose manifest has none.
@@ -25,6 +25,8 @@ define_methods! {
     Worker SignIndex { record: Signed<IndexRecord> } -> Option<Signature>, callers: [PEER_WORKER];
     /// Returns the newest index in this worker's memory, if it has the planes of `range` or none is named.
     Worker GetIndex { range: Option<RangeId> } -> Option<SignedIndex>, callers: [WORKER, PEER_WORKER];
+    /// Returns the newest index that this worker has, also if it precedes a growth, and the range of its planes.
+    Worker GetIndexSource {} -> Option<(SignedIndex, RangeId)>, callers: [WORKER];
     /// Returns the public part that has `hash`, and the hash of each chunk of that index's pages.
     Worker ReadPublicIndex { hash: Digest } -> (Payload, Vec<Digest>), callers: [WORKER, PEER_WORKER], bulk: true;
     /// Returns one chunk of a plane of an index.

@@ -1,7 +1,7 @@
 //! The components that are constructed for one geometry of the catalog, and their replacement when it grows.
 //!
 //! No upload of the earlier geometry is unpublished by then, so they hold nothing that a later round needs. The blobs, the
-//! links and the listeners stay. The new components register at the primary again, which sends them all their commands.
+//! index, the links and the listeners stay. The new components register at the primary again, which sends them all their commands.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use super::Shared;
 use super::aggregation::Aggregator;
 use super::fetch::{Fetcher, ServingTables, TableLoader, VersionResolver};
 use super::https::PhoneApi;
-use super::index::IndexService;
+use super::index::{IndexService, LoadedIndex};
 use super::ingest::Ingest;
 use super::model_record::ModelRecorder;
 use super::pacing::PhonePacer;
@@ -40,6 +40,7 @@ pub(super) struct Pipeline {
 pub(super) struct Components {
     tables: Arc<ServingTables>,
     session: Arc<PrimarySession>,
+    index: Arc<IndexService>,
     loops: JoinSet<Result<()>>,
 }
 
@@ -56,6 +57,15 @@ impl Pipeline {
 
     /// Constructs the components, starts their loops and routes all further requests to them.
     pub(super) fn start_components(&self, announced: Option<Arc<ModelLocations>>) -> Components {
+        self.start_components_after(announced, None)
+    }
+
+    /// Like [`Self::start_components`], with the newest index of the components that they replace.
+    fn start_components_after(
+        &self,
+        announced: Option<Arc<ModelLocations>>,
+        earlier_index: Option<Arc<LoadedIndex>>,
+    ) -> Components {
         let Self { shared, storage, pacer, .. } = self;
         let network = shared.network.clone();
         let tables = Arc::new(ServingTables::new(shared));
@@ -64,7 +74,7 @@ impl Pipeline {
         let aggregator = Arc::new(Aggregator::new(shared, network.clone(), storage.clone(), tables.clone()));
         let ingest = Arc::new(Ingest::new(shared, network.clone(), storage.clone(), &aggregator));
         let fetcher = Arc::new(Fetcher::new(shared, network.clone(), tables.clone()));
-        let index = Arc::new(IndexService::new(shared, storage.clone(), tables.clone()));
+        let index = Arc::new(IndexService::new(shared, storage.clone(), tables.clone(), earlier_index));
         let resolver = Arc::new(VersionResolver::new(shared, tables.clone()));
         let session = Arc::new(PrimarySession::new(
             shared,
@@ -99,7 +109,7 @@ impl Pipeline {
         loops.spawn(session.clone().run_sessions());
         loops.spawn(ingest.run_uploads());
         loops.spawn(fetcher.run_fetches());
-        loops.spawn(index.run());
+        loops.spawn(index.clone().run());
         loops.spawn(aggregator.first_pass.clone().run_passes());
         loops.spawn(aggregator.widths.clone().run_loader());
         loops.spawn(loader.clone().run_loader());
@@ -108,7 +118,7 @@ impl Pipeline {
         if shared.identity.party == Party::Helper {
             loops.spawn(resolver.run_lookups());
         }
-        Components { tables, session, loops }
+        Components { tables, session, index, loops }
     }
 
     /// Returns the router of other nodes' calls. The components must have been started.
@@ -132,12 +142,13 @@ impl Pipeline {
             };
             components.loops.shutdown().await;
             components.session.abort_tasks();
+            let earlier_index = components.index.get_newest_index();
             drop(components);
             let record = &locations.version.record;
             let geometry = record.get_geometry(&self.shared.identity.deployment);
             tracing::info!(version = %record.version, %geometry, "changing the geometry of the catalog");
             self.shared = self.shared.with_geometry(geometry)?;
-            components = self.start_components(Some(locations));
+            components = self.start_components_after(Some(locations), earlier_index);
         }
     }
 }

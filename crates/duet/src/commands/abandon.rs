@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use duet_config::files;
 use duet_ledger::Abandonment;
 use duet_protocol::{FileGroup, Loss, Parameters};
 use duet_server::api::{LedgerStatus, LostData};
@@ -15,7 +14,7 @@ use duet_server::{Admin, Approval, CosignedChange};
 use self::sources::read_newest_shards;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
-use crate::row_list::parse_selection;
+use crate::row_list::read_selection;
 use crate::runtime;
 
 /// Show the data of which neither operator has a copy, and continue without it
@@ -121,7 +120,7 @@ async fn find_removed_rows(
     indices: &BTreeSet<u32>,
     path: Option<&Path>,
 ) -> Result<BTreeSet<u32>> {
-    let read_list = |path: &Path| parse_selection(&files::read_text(path)?, parameters.catalog_rows as usize);
+    let read_list = |path: &Path| read_selection(path, parameters.catalog_rows as usize);
     let (selection, mut removed_rows) = (path.map(read_list).transpose()?, BTreeSet::new());
     for &index in indices {
         match (admin.download_removed_rows(index).await, &selection) {

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::entries::{CopiedVersion, EntrySource};
+use super::reissue::{IndexReissuer, get_reissued_version};
 use super::replication::IndexReplicator;
 use super::schedule::{IndexState, classify_index};
 use super::store::{Build, IndexStore};
@@ -38,6 +39,8 @@ const CPU_TIME_PER_ROW: Duration = Duration::from_micros(10);
 const MIN_PAUSE: Duration = Duration::from_secs(5);
 /// The pause after a failure. Each further failure adds the duration of its build, up to [`PAUSE_FACTOR`] times.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this many failures an index is built, because either operator may lack some planes of the earlier one.
+const MAX_REISSUE_FAILURE_COUNT: u32 = 3;
 /// The helper holds a request for its signature this long.
 const SIGNATURE_WAIT: Duration = Duration::from_secs(1);
 /// The helper's build may end this long after the leader's, plus [`PAUSE_FACTOR`] times the duration of that.
@@ -53,6 +56,7 @@ pub(super) struct IndexBuilder {
     store: Arc<IndexStore>,
     source: Arc<EntrySource>,
     replicator: Arc<IndexReplicator>,
+    reissuer: IndexReissuer,
     attempts: Mutex<Attempts>,
     helper_build: watch::Sender<HelperBuild>,
 }
@@ -65,6 +69,12 @@ struct Attempts {
     build_time: Duration,
     /// The failures since the last success.
     failure_count: u32,
+}
+
+enum BuildInput {
+    Rows(CopiedVersion),
+    /// An earlier index, and the version for whose rows it is reissued.
+    Index(Box<SignedIndex>, Version),
 }
 
 #[derive(Clone, Default)]
@@ -89,6 +99,7 @@ impl IndexBuilder {
             keyring: shared.keyring.clone(),
             view: shared.view.clone(),
             network: shared.network.clone(),
+            reissuer: IndexReissuer::new(shared, store.clone(), replicator.clone()),
             tables,
             store,
             source,
@@ -111,11 +122,9 @@ impl IndexBuilder {
         let Some(loaded) = self.tables.get_loaded_record().filter(|_| self.is_first_worker()) else { return };
         let (parameters, version) = (self.identity.deployment.get_parameters(), loaded.record.version);
         let Attempts { last_end_time, build_time, failure_count } = *self.attempts.lock();
-        let pause = match classify_index(
-            parameters,
-            &loaded.record,
-            self.store.get_newest_record().filter(|_| !is_lost).as_ref(),
-        ) {
+        let newest = self.store.get_newest_record().filter(|_| !is_lost);
+        let state = classify_index(parameters, &loaded.record, newest.as_ref());
+        let pause = match state {
             IndexState::Current | IndexState::Unused => return,
             _ if failure_count > 0 => RETRY_DELAY + build_time * (failure_count - 1).min(PAUSE_FACTOR),
             IndexState::Missing | IndexState::BeforeCatalogUpdate => Duration::ZERO,
@@ -128,7 +137,9 @@ impl IndexBuilder {
             return;
         }
         let mut build_time = Duration::ZERO;
-        let result = self.publish_index(version, &mut build_time).await;
+        let may_reissue = state == IndexState::Missing && !is_lost && failure_count < MAX_REISSUE_FAILURE_COUNT;
+        let source = if may_reissue { self.reissuer.find_source(version).await } else { None };
+        let result = self.publish_index(version, source, &mut build_time).await;
         if let Err(error) = &result {
             tracing::warn!(%version, error = format!("{error:#}"), "cannot publish an index");
         }
@@ -150,18 +161,28 @@ impl IndexBuilder {
         servers.map(|member| member.id).min() == Some(self.identity.id)
     }
 
-    async fn publish_index(&self, version: Version, build_time: &mut Duration) -> Result<()> {
+    async fn publish_index(
+        &self,
+        version: Version,
+        source: Option<SignedIndex>,
+        build_time: &mut Duration,
+    ) -> Result<()> {
         let helpers = self.network.list_neighbors(Side::Peer, |member| member.role.serves_fetches());
         let helper = helpers.first().context("the helper has no serving worker")?.get_id();
         let start_helper = async {
             Ok(self
                 .network
-                .call_worker(Side::Peer, helper, StartIndexBuild { version }, TIMING.attempt_timeout)
+                .call_worker(
+                    Side::Peer,
+                    helper,
+                    StartIndexBuild { version, source: source.clone() },
+                    TIMING.attempt_timeout,
+                )
                 .await??)
         };
-        let (copy, ()) = tokio::try_join!(biased; self.source.copy_version(version), start_helper)?;
+        let (input, ()) = tokio::try_join!(biased; self.prepare_input(version, source.clone()), start_helper)?;
         let start_time = Instant::now();
-        let build = self.build_index(copy).await?;
+        let build = self.build_index(input).await?;
         *build_time = start_time.elapsed();
         let key = self.keyring.get_secrets()?.derive_receipt_key();
         let signed = Signed::new(&key, self.identity.deployment.get_id(), build.record.clone());
@@ -184,8 +205,9 @@ impl IndexBuilder {
 
     async fn handle_start_build(
         self: Arc<Self>,
-        StartIndexBuild { version }: StartIndexBuild,
+        StartIndexBuild { version: row_version, source }: StartIndexBuild,
     ) -> Result<Result<(), Failure>> {
+        let version = source.as_ref().map_or(row_version, |source| get_reissued_version(&source.record));
         let previous = self.helper_build.borrow().clone();
         let claim = |state: &mut HelperBuild| {
             let is_idle = !matches!(state, HelperBuild::Running(_));
@@ -200,11 +222,11 @@ impl IndexBuilder {
         // The task outlives a cancelled call, so the state never stays `Running`.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
-            let copy = self.source.copy_version(version).await;
+            let input = self.prepare_input(row_version, source).await;
             let _ = sender.send(
-                copy.as_ref().map(drop).map_err(|error| Failure::new(ErrorCode::UnknownVersion, format!("{error:#}"))),
+                input.as_ref().map(drop).map_err(|error| Failure::new(ErrorCode::UnknownVersion, format!("{error:#}"))),
             );
-            let build = async { self.build_index(copy?).await }.await;
+            let build = async { self.build_index(input?).await }.await;
             let log_error = |error: &_| tracing::warn!(%version, error = format!("{error:#}"), "cannot build an index");
             self.helper_build
                 .send_replace(build.inspect_err(log_error).map_or(HelperBuild::None, HelperBuild::Finished));
@@ -237,7 +259,18 @@ impl IndexBuilder {
         Ok(Some(signature))
     }
 
-    async fn build_index(&self, copy: CopiedVersion) -> Result<Arc<Build>> {
+    async fn prepare_input(&self, version: Version, source: Option<SignedIndex>) -> Result<BuildInput> {
+        Ok(match source {
+            Some(source) => BuildInput::Index(source.into(), version),
+            None => BuildInput::Rows(self.source.copy_version(version).await?),
+        })
+    }
+
+    async fn build_index(&self, input: BuildInput) -> Result<Arc<Build>> {
+        let copy = match input {
+            BuildInput::Rows(copy) => copy,
+            BuildInput::Index(source, version) => return self.reissuer.reissue_index(&source, version).await,
+        };
         let start_time = Instant::now();
         let (gram, entries) = self.source.gather_entries(&copy).await?;
         let (gather_ms, thread_count) = (start_time.elapsed().as_millis() as u64, self.compute.thread_count);

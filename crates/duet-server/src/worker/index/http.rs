@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
@@ -27,6 +27,12 @@ use crate::worker::{Identity, Shared};
 
 /// The path of a public part holds its hash, so its bytes never change.
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
+
+#[derive(Default, serde::Deserialize)]
+struct RemovalQuery {
+    /// The response must have the removals up to this version.
+    min_version: Version,
+}
 
 pub(super) struct IndexApi {
     admission: Arc<AdmissionControl>,
@@ -65,8 +71,13 @@ impl IndexApi {
             .with_state(self.clone())
     }
 
-    fn get_latest_record(&self) -> Result<VersionRecord, Failure> {
-        Ok(self.tables.get_announced_version().ok_or_else(create_pending_failure)?.record)
+    /// Fails if this worker may have missed a removal or a change, or does not know `min_version`.
+    fn get_latest_record(&self, min_version: Version) -> Result<VersionRecord, Failure> {
+        let next_version = self.view.get_synchronized_status()?.next_version;
+        let is_current =
+            |record: &VersionRecord| record.version >= min_version && record.version.0 + 1 >= next_version.0;
+        let record = self.tables.get_announced_version().map(|latest| latest.record).filter(is_current);
+        record.ok_or_else(|| Failure::new(ErrorCode::UnknownVersion, "this worker has not received the latest version"))
     }
 
     async fn read_removals(&self, index_version: Version, latest: &VersionRecord) -> Result<Bytes, Failure> {
@@ -83,7 +94,7 @@ impl IndexApi {
 
 /// A worker without a usable index asks its neighbors, because a load balancer does not know the roles.
 async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoResponse, Failure> {
-    let latest = api.get_latest_record()?;
+    let latest = api.get_latest_record(Version(0))?;
     let classify = |signed: &Option<SignedIndex>| {
         classify_index(api.identity.deployment.get_parameters(), &latest, signed.as_ref().map(|signed| &signed.record))
     };
@@ -94,8 +105,6 @@ async fn get_record(State(api): State<Arc<IndexApi>>) -> Result<impl IntoRespons
     }
     match classify(&newest) {
         IndexState::Unused => {
-            // A worker that is cut off may have missed a change of the rule.
-            api.view.get_synchronized_status()?;
             let detail = "only a deployment with rule=ranking has an index: call recommend with candidates, or have both \
                 operators run `duet parameters --rule ranking`";
             Err(Failure::new(ErrorCode::NoIndex, detail))
@@ -115,7 +124,8 @@ async fn get_removals(
     Path(version): Path<String>,
     head: Parts,
 ) -> Result<impl IntoResponse, Failure> {
-    let bytes = api.read_removals(Version(parse_number(&version)?), &api.get_latest_record()?).await?;
+    let Query(RemovalQuery { min_version }) = Query::try_from_uri(&head.uri).unwrap_or_default();
+    let bytes = api.read_removals(Version(parse_number(&version)?), &api.get_latest_record(min_version)?).await?;
     Ok(([(header::CACHE_CONTROL, "no-store")], api.admission.admit_response(head.extensions.get(), bytes)?))
 }
 

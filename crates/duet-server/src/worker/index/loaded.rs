@@ -8,7 +8,7 @@ use duet_dpf::{Catalog, FetchEvaluator, FetchKey, MemoryPool, SERVING_ROW_BYTES,
 use duet_protocol::{CHUNK_PAGE_COUNT, Digest, IndexRecord, PLANE_COUNT, Payload, SignedIndex, hash_bytes};
 
 /// A co-signed index. It answers fetches once all chunks are written and [`Self::hash_planes`] has succeeded.
-pub(super) struct LoadedIndex {
+pub(crate) struct LoadedIndex {
     pub(super) signed: SignedIndex,
     pub(super) public_part: Payload,
     pub(super) chunk_hashes: Vec<Digest>,

@@ -8,6 +8,7 @@ mod entries;
 mod fetch;
 mod http;
 mod loaded;
+mod reissue;
 mod removals;
 mod replication;
 mod schedule;
@@ -25,6 +26,7 @@ use self::builder::IndexBuilder;
 use self::entries::EntrySource;
 use self::fetch::PageFetcher;
 use self::http::IndexApi;
+pub(super) use self::loaded::LoadedIndex;
 use self::replication::IndexReplicator;
 use self::schedule::{IndexState, classify_index};
 use self::store::IndexStore;
@@ -56,8 +58,14 @@ pub(crate) struct IndexService {
 }
 
 impl IndexService {
-    pub(crate) fn new(shared: &Shared, storage: Arc<Storage>, tables: Arc<ServingTables>) -> Self {
-        let store = Arc::new(IndexStore::new(shared));
+    /// `earlier_index` is [`Self::get_newest_index`] of the preceding geometry's service.
+    pub(crate) fn new(
+        shared: &Shared,
+        storage: Arc<Storage>,
+        tables: Arc<ServingTables>,
+        earlier_index: Option<Arc<LoadedIndex>>,
+    ) -> Self {
+        let store = Arc::new(IndexStore::new(shared, earlier_index));
         let replicator = Arc::new(IndexReplicator::new(shared, store.clone()));
         let source = Arc::new(EntrySource::new(shared, tables.clone(), store.clone()));
         Self {
@@ -77,6 +85,10 @@ impl IndexService {
             source,
             replicator,
         }
+    }
+
+    pub(crate) fn get_newest_index(&self) -> Option<Arc<LoadedIndex>> {
+        self.store.find_source(|_| true)
     }
 
     pub(crate) fn create_router(&self) -> Router {

@@ -12,7 +12,7 @@ use duet_transport::{Router, Side};
 use futures::future::join_all;
 
 use super::store::{Build, IndexStore};
-use crate::api::{GetIndex, LoadIndex, ReadIndexChunk, ReadPublicIndex};
+use crate::api::{GetIndex, GetIndexSource, LoadIndex, ReadIndexChunk, ReadPublicIndex};
 use crate::worker::compute::{Compute, Priority};
 use crate::worker::network::Network;
 use crate::worker::view::View;
@@ -20,9 +20,9 @@ use crate::worker::{Identity, Shared, route};
 
 /// The neighbors that are asked at once. Each new holder passes an index on, so all workers have it after a few polls.
 const POLLED_NEIGHBOR_COUNT: usize = 3;
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Allows for a chunk at 2 Mbit/s.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows for the planes of a range, which all other ranges are copying from the same builder.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -50,6 +50,7 @@ impl IndexReplicator {
 
     pub(super) fn create_router(self: &Arc<Self>) -> Router {
         route(self, Self::handle_get_index)
+            .merge(route(self, Self::handle_get_source))
             .merge(route(self, Self::handle_load_index))
             .merge(route(self, Self::handle_read_public_index))
             .merge(route(self, Self::handle_read_chunk))
@@ -59,11 +60,12 @@ impl IndexReplicator {
     /// workers are asked only if `asks_peer`, or if this worker has no index. One with another `change_count` can have
     /// another geometry.
     pub(super) async fn copy_newer_index(&self, change_count: u64, asks_peer: bool) {
-        let own_version = self.store.get_newest_record().map(|record| record.version);
+        let own_record = self.store.get_newest_record();
         let range = self.view.get_range();
-        for side in [Side::Own].into_iter().chain((asks_peer || own_version.is_none()).then_some(Side::Peer)) {
+        for side in [Side::Own].into_iter().chain((asks_peer || own_record.is_none()).then_some(Side::Peer)) {
             let Some((holders, signed)) = self.find_holders(side, range).await else { continue };
-            if Some(signed.record.version) <= own_version || signed.record.change_count != change_count {
+            let is_newer = own_record.as_ref().is_none_or(|own| signed.record.supersedes(own));
+            if !is_newer || signed.record.change_count != change_count {
                 continue;
             }
             match self.copy_index(side, &holders, (signed, range)).await {
@@ -150,7 +152,7 @@ impl IndexReplicator {
         None
     }
 
-    fn list_polled_neighbors(&self, side: Side, range: Option<RangeId>) -> Vec<WorkerId> {
+    pub(super) fn list_polled_neighbors(&self, side: Side, range: Option<RangeId>) -> Vec<WorkerId> {
         let has_range = |member: &Member| range.is_none_or(|range| member.range == range);
         let neighbors = self.network.list_neighbors(side, |member| member.role.serves_fetches() && has_range(member));
         neighbors.iter().take(POLLED_NEIGHBOR_COUNT).map(WorkerInfo::get_id).collect()
@@ -179,6 +181,10 @@ impl IndexReplicator {
         Ok(newest.map(|index| index.signed.clone()))
     }
 
+    async fn handle_get_source(self: Arc<Self>, _: GetIndexSource) -> Result<Option<(SignedIndex, RangeId)>> {
+        Ok(self.store.find_source(|_| true).map(|index| (index.signed.clone(), index.range)))
+    }
+
     async fn handle_load_index(self: Arc<Self>, LoadIndex { signed, builder }: LoadIndex) -> Result<()> {
         self.copy_index(Side::Own, &[(builder, RangeId::WHOLE.get_planes())], (signed, self.view.get_range())).await
     }
@@ -190,7 +196,7 @@ impl IndexReplicator {
         if let Some(build) = self.store.build.lock().upgrade().filter(|build| build.record.public_hash == hash) {
             return Ok((build.public_part.clone(), build.chunk_hashes.clone()));
         }
-        let index = self.store.find_index(|record| record.public_hash == hash);
+        let index = self.store.find_source(|record| record.public_hash == hash);
         let index = index.with_context(|| format!("this worker has no index with public_hash={hash}"))?;
         Ok((index.public_part.clone(), index.chunk_hashes.clone()))
     }
@@ -203,7 +209,7 @@ impl IndexReplicator {
         if let Some(build) = build.filter(|build| build.record.version == version) {
             return self.extract_chunk(build, chunk_index).await;
         }
-        let index = self.store.find_index(|record| record.version == version);
+        let index = self.store.find_source(|record| record.version == version);
         let index = index.with_context(|| format!("this worker does not have index {version}"))?;
         let chunks = index.list_chunks();
         ensure!(

@@ -78,18 +78,4 @@ mod tests {
         parameters.learning.rule = Rule::BuiltIn;
         assert_eq!(classify_version(&parameters, 0, 1, 0), IndexState::Unused);
     }
-
-    mod known_issues {
-        use super::*;
-
-        /// A growth counts as a co-signed change, although it changes no row of the index.
-        #[test]
-        #[ignore = "known issue"]
-        #[should_panic(expected = "no index serves phones")]
-        fn an_index_serves_refreshes_after_a_growth() {
-            let mut parameters = Parameters::new(1000, 1, 1);
-            (parameters.learning.rule, parameters.options.grown_catalog_rows) = (Rule::Ranking, Some(1100));
-            assert_ne!(classify_version(&parameters, 7, 8, 1), IndexState::Missing, "no index serves phones");
-        }
-    }
 }

@@ -45,6 +45,8 @@ pub(super) struct IndexStore {
     evaluator: OnceLock<FetchEvaluator>,
     /// The newest index and at most one other, oldest first.
     indexes: watch::Sender<Vec<Arc<LoadedIndex>>>,
+    /// The newest index from before a growth. It answers no fetch, and stays until its successor is loaded.
+    earlier_index: Mutex<Option<Arc<LoadedIndex>>>,
     release_time: Mutex<Instant>,
     /// The co-signed build from which each range is copying its planes.
     pub(super) build: Mutex<Weak<Build>>,
@@ -53,7 +55,7 @@ pub(super) struct IndexStore {
 }
 
 impl IndexStore {
-    pub(super) fn new(shared: &Shared) -> Self {
+    pub(super) fn new(shared: &Shared, earlier_index: Option<Arc<LoadedIndex>>) -> Self {
         let version_gauge =
             shared.monitor.register_gauge("index_version", "The newest index in this worker's memory, or -1");
         version_gauge.set(-1);
@@ -68,6 +70,7 @@ impl IndexStore {
             backend: shared.evaluators.backend,
             evaluator: OnceLock::new(),
             indexes: watch::Sender::default(),
+            earlier_index: Mutex::new(earlier_index),
             release_time: Mutex::new(Instant::now()),
         }
     }
@@ -87,6 +90,12 @@ impl IndexStore {
     /// Returns the newest index whose record satisfies `predicate`.
     pub(super) fn find_index(&self, predicate: impl Fn(&IndexRecord) -> bool) -> Option<Arc<LoadedIndex>> {
         self.indexes.borrow().iter().rfind(|index| predicate(&index.signed.record)).cloned()
+    }
+
+    /// Like [`Self::find_index`], but the index may have an earlier geometry.
+    pub(super) fn find_source(&self, predicate: impl Fn(&IndexRecord) -> bool) -> Option<Arc<LoadedIndex>> {
+        self.find_index(&predicate)
+            .or_else(|| self.earlier_index.lock().clone().filter(|index| predicate(&index.signed.record)))
     }
 
     /// Returns the index of `version`. It waits a little unless this worker has a later one.
@@ -111,7 +120,7 @@ impl IndexStore {
         let _guard = self.load_lock.lock().await;
         let (version, start_time) = (signed.verify(&self.identity.deployment)?.version, Instant::now());
         self.release_other_ranges();
-        if self.get_newest_record().is_some_and(|newest| newest.version >= version) {
+        if self.get_newest_record().is_some_and(|newest| !signed.record.supersedes(&newest)) {
             return Ok(());
         }
         self.release_replaced_index();
@@ -128,6 +137,7 @@ impl IndexStore {
         let index = Arc::new(self.compute.run(Priority::Index, move || index.hash_planes().map(|()| index)).await?);
         *self.release_time.lock() = Instant::now() + RELEASE_DELAY;
         self.update_indexes(|indexes| indexes.push(index));
+        self.earlier_index.lock().take();
         self.release_other_ranges();
         tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded an index");
         Ok(())
@@ -194,6 +204,7 @@ impl IndexStore {
 
     pub(super) fn clear(&self) {
         self.update_indexes(Vec::clear);
+        self.earlier_index.lock().take();
     }
 
     /// The index is then copied again like any missing one.

@@ -151,6 +151,11 @@ impl ModelChecker {
         rows.zip(&self.statuses[version.0 as usize]).map(|(row, status)| status.attach_to_row(row)).collect()
     }
 
+    /// Returns the number of rows in each version from `version` on.
+    pub fn list_row_counts(&self, version: Version) -> BTreeSet<u32> {
+        self.models[version.0 as usize..].iter().map(|model| model.len() as u32).collect()
+    }
+
     fn add_noise(&self, deployment: &Deployment, context: NoiseContext, rows: &mut [Row]) {
         let Some(settings) = &deployment.get_parameters().learning.noise else { return };
         for party in PARTIES {

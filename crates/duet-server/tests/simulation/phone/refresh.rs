@@ -31,8 +31,7 @@ impl Phone {
         let signed: SignedIndex = serde_json::from_slice(&result.ok()?).unwrap();
         let (deployment, checkers) = (&self.topology.deployment, &mut *self.checkers.lock());
         let record = signed.verify(deployment).expect("both operators have signed the index");
-        let served_rows = checkers.models.list_served_rows(record.version);
-        checkers.indexes.observe_record(&deployment.get_parameters().learning, record, &served_rows);
+        checkers.indexes.observe_record(&deployment.get_parameters().learning, record, &checkers.models);
         (record.version >= min_version).then(|| record.clone())
     }
 
@@ -49,7 +48,10 @@ impl Phone {
 
     /// With the removals, the index must lack exactly the tracks that are removed in some version from its own on.
     async fn get_removals(&self, address: String, record: &IndexRecord) -> Option<()> {
-        let body = match self.call(address, &SignedRemoval::get_path(record.version), String::new(), None).await {
+        let body = match self
+            .call(address, &SignedRemoval::get_path(record.version, record.version), String::new(), None)
+            .await
+        {
             Ok(body) => body,
             Err(code) => return (code == Some(ErrorCode::NotFound)).then_some(()),
         };
@@ -81,11 +83,13 @@ impl Phone {
                     }
                 };
             let pages = record.open_pages(deployment, &secret, &decoder, &decode(&body).unwrap());
-            self.checkers.lock().indexes.observe_pages(
-                record.version,
-                &page_indices,
-                &pages.expect("the answer is valid"),
-            );
+            if pages.is_err() && record.is_reissued() {
+                let get_record = |address| self.get_index_record(address, record.version);
+                let newest = self.repeat_attempt("index record", get_record).await;
+                assert!(newest.supersedes(record), "the answer is invalid, and no index has replaced the reissued one");
+                return Some(());
+            }
+            self.checkers.lock().indexes.observe_pages(record, &page_indices, &pages.expect("the answer is valid"));
             Some(())
         };
         self.repeat_attempt("page fetch", fetch).await;

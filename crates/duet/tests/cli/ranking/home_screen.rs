@@ -151,3 +151,59 @@ async fn an_index_follows_a_change_to_the_ranking_rule_and_outlasts_the_loss_of_
     assert_eq!(phone.refresh_cache(&ratings, None).await.unwrap().index_version, Version(1));
     assert_eq!(list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 10).unwrap()), expected);
 }
+
+#[tokio::test]
+async fn a_worker_without_its_primary_serves_neither_the_index_nor_the_removals() {
+    let (directory, cluster) = start_cluster(Rule::Ranking).await;
+    let phones = Phones::open(directory.path()).remove_send_limit();
+    phones.open_phone(MemoryStorage::default()).refresh_cache(&[], None).await.unwrap();
+    let (connection, worker) = (&phones.connection, phones.connection.choose_worker(None).await.unwrap());
+    for node in cluster.list_nodes().iter().filter(|node| node.id.role == NodeRole::Coordinator) {
+        cluster.kill(node.id).unwrap();
+    }
+    wait_until("the worker refuses both requests", async || {
+        let record_error = connection.get_index_record(&worker, Version(0)).await.err();
+        let errors = [record_error, connection.get_removed_rows(&worker, Version(0), Version(0)).await.err()];
+        errors.map(|error| error?.get_code()) == [Some(ErrorCode::Unavailable); 2]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_index_is_reissued_after_a_change_that_keeps_its_tracks_and_built_after_a_restore() {
+    let (directory, cluster) = start_cluster_with(|options| {
+        let parameters = &mut options.parameters;
+        (parameters.learning.rule, parameters.catalog_rows) = (Rule::Ranking, 3100);
+        (parameters.options.section_rows, options.workers_per_operator, options.min_range_count) = (Some(1024), 3, 3);
+        parameters.options.retained_models = Some(20);
+    })
+    .await;
+    let mut phone = Phones::open(directory.path()).remove_send_limit().open_phone(MemoryStorage::default());
+    phone.run_session(&Vec::from_iter((0..290).map(|index| Rating { row: 10 * index, value: 4.0 }))).await.unwrap();
+    let ratings = create_ratings(5);
+    refresh_from_version(&mut phone, &ratings, Version(1)).await;
+    let recommend = |phone: &Phone| list_rows(&phone.get_home_screen().recommend_tracks(&ratings, &[], 3100).unwrap());
+    let expected = recommend(&phone);
+    let changes = [
+        ("parameters --retained-models 21", true),
+        ("catalog grow 9000", true),
+        ("model restore --model-version 0", false),
+    ];
+    for (version, (arguments, is_reissued)) in (2..).zip(changes) {
+        for party in PARTIES {
+            run_duet(directory.path(), &format!("{arguments} --config {}", cluster.get_config_path(party).display()))
+                .await;
+        }
+        refresh_from_version(&mut phone, &ratings, Version(version)).await;
+        let logs =
+            String::from_iter(cluster.list_nodes().iter().map(|node| fs::read_to_string(&node.log_file).unwrap()));
+        let has_line =
+            |text| logs.lines().any(|line| line.contains(text) && line.contains(&format!(r#""version":"{version}""#)));
+        assert_eq!(
+            (has_line("reissued an index"), has_line("built an index")),
+            (is_reissued, !is_reissued),
+            "{arguments}"
+        );
+        assert_eq!(recommend(&phone) == expected, is_reissued, "{arguments}");
+    }
+}
