@@ -29,6 +29,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Damaged copies](damaged-copies.md)
 - [The plausibility guard](guard.md)
 - [The guard after the range check](guard-after-the-range-check.md)
+- [Checking every row by default](checking-every-row.md)
 
 ## Speed
 
@@ -101,6 +102,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [At 200 rounds an epoch, biases alone predicted better](embedding-noise-in-predictions.md)
 - [The ranking rule](ranking-rule.md)
 - [The index](index.md)
+- [Reissuing an index](reissuing-an-index.md)
 - [The quality signal](quality-signal.md)
 - [Rating files: read only what is stated](rating-files-read-only-what-is-stated.md)
 
