@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The phone SDK: timeouts, state and CPU](phone-sdk.md)
 - [The phone's connection](phone-transport.md)
+- [A phone knows which uploads are its own](phone-history.md)
 - [The operators tell a phone that it has lost its history](lost-history.md)
 
 ## Methods of testing

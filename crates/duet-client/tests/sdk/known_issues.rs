@@ -60,3 +60,18 @@ async fn the_first_ratings_after_a_reinstall_without_any_are_sent() {
     let counts = run_sessions(&cluster, &storage, &list_uncovered_ratings(&cluster)).await;
     assert_eq!(counts, [1; 3], "ratings that were never summed are withheld");
 }
+
+/// The history records only the ratings that a session selects, so all others look as new as a new one.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "old ratings displace new ones")]
+async fn a_large_library_selects_its_newest_ratings() {
+    let settings = duet_model::Settings { rule: duet_model::Rule::Ranking, ..Default::default() };
+    let cluster = MockCluster::start_with_settings(1, settings);
+    let (mut phone, ratings) =
+        (cluster.create_phone().0, Vec::from_iter((0..920).map(|row| Rating { row, value: 5.0 })));
+    phone.run_session(&ratings[..900]).await.unwrap();
+    cluster.lock().publish_version();
+    let input = phone.fetch_training_input(&ratings, &mut rand::SeedableRng::seed_from_u64(1)).await.unwrap();
+    assert_eq!(input.ratings.iter().filter(|rating| rating.row >= 900).count(), 20, "old ratings displace new ones");
+}

@@ -1,7 +1,11 @@
 //! Phones that are reinstalled, or restored from a backup.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use duet_client::*;
 use duet_model::{NoiseSettings, Rule, Settings};
 
@@ -120,4 +124,33 @@ async fn the_first_ratings_after_a_reinstall_are_sent_if_the_empty_list_was_comp
 pub fn list_uncovered_ratings(cluster: &MockCluster) -> Vec<Rating> {
     let covered_rows = Vec::from_iter(cluster.lock().changed_rows.values().flatten().copied());
     create_ratings(100).into_iter().filter(|rating| !covered_rows.contains(&rating.row)).take(3).collect()
+}
+
+struct CountingStorage(MemoryStorage, Arc<AtomicUsize>);
+
+impl Storage for CountingStorage {
+    fn load(&mut self) -> io::Result<Option<Bytes>> {
+        self.0.load()
+    }
+
+    fn store(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.store(bytes)
+    }
+}
+
+/// A further write needs a further delay, which the operators see.
+#[tokio::test]
+async fn a_reinstalled_phone_writes_its_state_equally_often_with_and_without_ratings() {
+    let count_writes = async |ratings: &[Rating]| {
+        let (cluster, write_count) = (start_cluster(Settings::default()), Arc::<AtomicUsize>::default());
+        run_sessions(&cluster, &MemoryStorage::default(), &[]).await;
+        let mut phone = open_phone(cluster.connect(), CountingStorage(MemoryStorage::default(), write_count.clone()));
+        for _ in 0..3 {
+            phone.run_session(ratings).await.unwrap();
+            cluster.lock().publish_version();
+        }
+        write_count.load(Ordering::Relaxed)
+    };
+    assert_eq!(count_writes(&[]).await, count_writes(&create_ratings(3)).await);
 }

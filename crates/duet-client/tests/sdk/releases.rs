@@ -2,6 +2,8 @@
 //!
 //! The SDK of 0.4.0 wrote both files against this suite's mock, each with a full outbox and a count of sent bytes. One outbox is the
 //! first session of `create_ratings(10)`. The other follows two acked sessions with those ratings, and adds an eleventh.
+//!
+//! The SDK of 0.5.0 wrote its file against a local cluster. `opt_out` has discarded its first upload, of `create_ratings(3)` on version 0.
 
 use duet_client::*;
 
@@ -11,13 +13,15 @@ const FIRST_SESSION: &[u8] = include_bytes!("../releases/0.4.0/first-session.sta
 const THIRD_SESSION: &[u8] = include_bytes!("../releases/0.4.0/third-session.state");
 const THIRD_SESSION_KEY: &str = "42a09ac91bd29b8164945f045e52e59faad4e0aef634e1f05694c138e7bc1f80";
 const THIRD_SESSION_UPLOAD_ID: &str = "976051b942d45de8fd8fa09ffde440d5";
+const DISCARDED_UPLOAD: &[u8] = include_bytes!("../releases/0.5.0/discarded-upload.state");
+const DISCARDED_UPLOAD_ID: &str = "f2149b8aa9fb4668ef02587a3fe324cb";
 
 /// Returns the contents of a state `file`, bound to the deployment of `cluster`, whose keys are random.
 fn read_state(cluster: &MockCluster, file: &[u8]) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("state"), file).unwrap();
     let mut bytes = FileStorage::open(&directory).unwrap().load().unwrap().unwrap().to_vec();
-    assert_eq!(bytes[0], 4);
+    assert_eq!(bytes[0], if file == DISCARDED_UPLOAD { 5 } else { 4 });
     bytes[1..33].copy_from_slice(&cluster.deployment.get_id().0);
     bytes
 }
@@ -49,6 +53,39 @@ async fn the_expired_outbox_of_0_4_0_restores_only_the_rows_that_were_new_in_its
     for _ in 0..2 {
         phone.run_session(&ratings).await.unwrap();
         assert_eq!(cluster.publish_rater_counts(&ratings), [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn an_outbox_of_0_4_0_restores_an_older_rating_that_it_has_counted() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(11));
+    let mut bytes = read_state(&cluster, THIRD_SESSION);
+    // The history and the outbox each have the eleventh row, its first session and the version of its fetch.
+    let entry = borsh::to_vec(&(ratings[10].row, 2_u32, 2_u64)).unwrap();
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(&entry)));
+    assert_eq!(offsets.len(), 2);
+    offsets.into_iter().for_each(|offset| bytes[offset + size_of::<u32>()] = 0);
+    (0..2).for_each(|_| cluster.lock().publish_until_expiry());
+    open_state(&cluster, bytes).run_session(&ratings).await.unwrap();
+    assert_eq!(cluster.publish_rater_counts(&ratings), [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+}
+
+/// The mock sums no row of an upload that a test has put into a list.
+#[tokio::test]
+async fn a_state_of_0_5_0_tells_its_discarded_upload_from_a_lost_one() {
+    let (own_id, other_id) = (DISCARDED_UPLOAD_ID.parse().unwrap(), UploadId::default());
+    let cases = [(None, [1; 4]), (Some(own_id), [0, 0, 0, 1]), (Some(other_id), [0; 4])];
+    for ((listed_id, expected), unnamed_listing_count) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let (cluster, ratings) = (crate::lost_history::start_cluster(Default::default()), create_ratings(4));
+        cluster.lock().unnamed_listing_count = unnamed_listing_count;
+        cluster.lock().lists[0].extend(listed_id);
+        cluster.lock().publish_until_expiry();
+        let (mut phone, mut counts) = (open_state(&cluster, read_state(&cluster, DISCARDED_UPLOAD)), Vec::new());
+        for _ in &ratings {
+            phone.run_session(&ratings).await.unwrap();
+            counts = cluster.publish_rater_counts(&ratings);
+        }
+        assert_eq!(counts, expected, "listed_id={listed_id:?}, unnamed_listing_count={unnamed_listing_count}");
     }
 }
 
