@@ -110,6 +110,18 @@ impl RankedTrack {
         row[..DIMENSION].copy_from_slice(&scale_to_norm(embedding, norm));
         row[ACTIVITY_LANE] = activity.cast_signed();
     }
+
+    /// Shortens the sums of a `row` with contributions until it decodes to no more than the norm of `embedding`, or to the lowest
+    /// reliability. An exported embedding shows by its norm how much of it is noise.
+    pub fn limit_reliability(embedding: &Vector, row: &mut Row) {
+        let count_factor = f64::from(row[COUNT_LANE].max(0).cast_unsigned().min(MAX_RATER_COUNT) + 1).sqrt();
+        let reliability = (sum_squares(embedding) / count_factor).max(MIN_RELIABILITY);
+        let sums = std::array::from_fn(|lane| row[lane] as f32);
+        let noise_energy = DIMENSION as f64 * (f64::from(row[ACTIVITY_LANE]) + 1.0);
+        if row[ACTIVITY_LANE] > 0 && reliability < 1.0 - noise_energy / sum_squares(&sums) {
+            row[..DIMENSION].copy_from_slice(&scale_to_norm(embedding, (noise_energy / (1.0 - reliability)).sqrt()));
+        }
+    }
 }
 
 fn scale_to_norm(embedding: &Vector, norm: f64) -> [i32; DIMENSION] {

@@ -242,7 +242,12 @@ impl EmbeddingFile {
 
     /// Returns the number of rows that had a track in the exported version, if the file says so.
     pub fn get_assigned_row_count(&self) -> Option<u32> {
-        self.assigned_row_count
+        self.assigned_row_count.map(|row_count| row_count.min(self.get_row_count() as u32))
+    }
+
+    /// Returns whether the file has the tensor `rater_counts`.
+    pub fn has_rater_counts(&self) -> bool {
+        self.rater_counts.is_some()
     }
 
     /// Returns [`ExportOrigin::added_row_end`], if the file has it and is an export of the deployment `deployment_id`.
@@ -444,6 +449,9 @@ impl Chunk {
         if settings.rule == Rule::Ranking && embedding != decode_sums(settings, row)[..DIMENSION] {
             row[ACTIVITY_LANE] = if is_foreign { 0 } else { row[ACTIVITY_LANE] };
             RankedTrack::write_direction(settings, &embedding, 0, row);
+            if self.rater_counts.is_none() {
+                RankedTrack::limit_reliability(&embedding, row);
+            }
         }
         for (lane, divisor) in list_divisors(settings, row) {
             let value = values[lane];

@@ -188,7 +188,7 @@ async fn a_restore_and_an_export_of_rows_hold_no_whole_model() {
     .await;
     duet_training::model_file::write_rows(&directory.path().join("rows.npy"), &vec![[1; _]; ROW_COUNT]).unwrap();
     for arguments in [
-        "model export --rows rows.npy --unit 64 model.npy",
+        "model export --rows rows.npy --unit 64 --objective rating model.npy",
         "model restore --model-version 0 --config leader/duet.toml",
     ] {
         let peak_bytes = measure_peak_bytes(directory.path(), arguments).await;

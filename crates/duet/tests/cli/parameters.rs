@@ -62,3 +62,22 @@ async fn parameters_join_a_restore_that_waits_for_the_open_round() {
         "{report}"
     );
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the app's update cannot fill the round")]
+    async fn an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits() {
+        let (directory, _cluster) = start_cluster_with(|options| options.parameters.min_round_size = 2).await;
+        let (path, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
+        phones.upload().await.unwrap();
+        for party in ["leader", "helper"] {
+            run_duet(path, &format!("parameters --rule app_supplied --config {party}/duet.toml")).await;
+        }
+        let mut phone = phones.open_phone(duet_client::MemoryStorage::default());
+        phone.prepare_rows(Version(0), vec![(9, [1 << 20; _])]).await.unwrap();
+        phone.flush_outbox().await.expect("the app's update cannot fill the round");
+    }
+}

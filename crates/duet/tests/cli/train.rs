@@ -160,7 +160,14 @@ async fn trained_rows_are_exported_in_the_scale_of_their_run() {
     fs::remove_file(directory.join("run/report.json")).unwrap();
     assert_failure(directory, "model export copy.npy --rows run/model.npy", "the scale of run/model.npy is unknown")
         .await;
-    run_duet(directory, "model export copy.npy --rows run/model.npy --unit 64").await;
+
+    train_model(directory, "ranked", "--epochs 1 --plaintext --objective ranking").await;
+    run_duet(directory, "model export expected.npy --rows ranked/model.npy").await;
+    fs::remove_file(directory.join("ranked/report.json")).unwrap();
+    assert_failure(directory, "model export copy.npy --rows ranked/model.npy --unit 64", "and --objective").await;
+    run_duet(directory, "model export copy.npy --rows ranked/model.npy --unit 64 --objective ranking").await;
+    let [expected, copy] = ["expected.npy", "copy.npy"].map(|name| fs::read(directory.join(name)).unwrap());
+    assert!(expected == copy, "the exports differ");
 }
 
 #[tokio::test]

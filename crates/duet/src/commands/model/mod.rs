@@ -6,7 +6,7 @@ mod restore;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use duet_model::{MAX_UNIT, Row, Settings, TrackStatus};
+use duet_model::{MAX_UNIT, Row, Rule, Settings, TrackStatus};
 use duet_protocol::{Parameters, Version};
 use duet_server::{Admin, InitialModel, ModelReader, RetainedModel};
 use duet_training::model_file::{ExportOrigin, Importer, RowFile, export_chunks};
@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use self::later_tracks::SourceCatalog;
 use crate::operator::ConfigArgument;
 use crate::runtime;
-use crate::training::{REPORT_FILE_NAME, ROWS_FILE_NAME, TrainedSettings};
+use crate::training::{Objective, REPORT_FILE_NAME, ROWS_FILE_NAME, TrainedSettings};
 
 /// Start a deployment from existing embeddings, write a version's embeddings to a file, or restore rows
 #[derive(clap::Args)]
@@ -63,6 +63,9 @@ enum Action {
         /// The unit of --rows that have no report.json and were trained without operator noise. `duet train` writes the unit 64
         #[arg(long, requires = "rows", value_parser = clap::value_parser!(u32).range(1..=MAX_UNIT.into()))]
         unit: Option<u32>,
+        /// The rule of --rows that have no report.json. An app's own rows decode as those of the rating rule
+        #[arg(long, value_name = "NAME", requires = "unit")]
+        objective: Option<Objective>,
     },
 }
 
@@ -71,10 +74,11 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
         Action::Import { file } => import_model(&config, &file),
         Action::Restore(arguments) => runtime::block_on(restore::run(&config, arguments)),
         Action::List => list_models(&config),
-        Action::Export { file, model_version, rows, unit } => {
+        Action::Export { file, model_version, rows, unit, objective } => {
             let row_count = match rows {
                 Some(path) => {
-                    let (rows, settings) = (RowFile::open(&path)?, read_row_settings(&path, unit)?);
+                    let (rows, settings) =
+                        (RowFile::open(&path)?, read_row_settings(&path, unit, objective.map(Rule::from))?);
                     let chunks = rows.read_chunks().map(|chunk| Ok((chunk?, Vec::new())));
                     export_chunks(&file, &settings, None, rows.get_row_count(), chunks)?;
                     rows.get_row_count()
@@ -88,7 +92,7 @@ pub fn run(Arguments { config, action }: Arguments) -> Result<()> {
 }
 
 /// Returns the settings under which the file of rows at `path` decodes. The file itself holds none.
-fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
+fn read_row_settings(path: &Path, unit: Option<u32>, rule: Option<Rule>) -> Result<Settings> {
     let report_path = path.with_file_name(REPORT_FILE_NAME);
     if path.ends_with(ROWS_FILE_NAME) && report_path.exists() {
         ensure!(
@@ -96,16 +100,23 @@ fn read_row_settings(path: &Path, unit: Option<u32>) -> Result<Settings> {
             "`duet train` wrote {} in the unit {MAX_UNIT}; remove --unit",
             path.display()
         );
-        return Ok(TrainedSettings::read_report(&report_path)?.settings);
+        let settings = TrainedSettings::read_report(&report_path)?.settings;
+        ensure!(
+            rule.is_none_or(|rule| rule == settings.rule),
+            "{} has rule={}; remove --objective",
+            report_path.display(),
+            settings.rule
+        );
+        return Ok(settings);
     }
-    let unit = unit.with_context(|| {
+    let (unit, rule) = unit.zip(rule).with_context(|| {
         format!(
-            "the scale of {} is unknown; keep it as {ROWS_FILE_NAME} beside its {REPORT_FILE_NAME}, or pass --unit if it \
-             was trained without operator noise (`duet train` writes the unit {MAX_UNIT})",
+            "the scale of {} is unknown; keep it as {ROWS_FILE_NAME} beside its {REPORT_FILE_NAME}, or pass --unit and \
+             --objective if it was trained without operator noise (`duet train` writes the unit {MAX_UNIT})",
             path.display()
         )
     })?;
-    Ok(Settings { unit, ..Settings::default() })
+    Ok(Settings { unit, rule, ..Settings::default() })
 }
 
 fn import_model(config: &ConfigArgument, path: &Path) -> Result<()> {

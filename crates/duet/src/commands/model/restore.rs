@@ -9,7 +9,9 @@ use std::pin::pin;
 use anyhow::{Context, Result, bail, ensure};
 use duet_config::files;
 use duet_control::WorkerShortage;
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, LANE_COUNT, Rescaling, Row, Rule, RuleConversion, Settings, TrackStatus};
+use duet_model::{
+    ACTIVITY_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Rescaling, Row, Rule, RuleConversion, Settings, TrackStatus,
+};
 use duet_protocol::{Deployment, MutableParameters, Parameters};
 use duet_server::{Admin, ModelReader, RestoreEncoder};
 use duet_training::model_file::EmbeddingFile;
@@ -76,7 +78,8 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
                 rows.push((index, row));
             }
         }
-        let discarded_count = count_discarded_contributions(&admin, latest.as_ref(), &rows).await?;
+        let discarded_count =
+            count_discarded_contributions(&admin, latest.as_ref(), &rows, source.lacks_counts()).await?;
         anyhow::Ok((shard_index, discarded_count, skipped_count, rows))
     };
     let shard_indices =
@@ -97,6 +100,9 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
             "The restore discards {discarded_count} contributions of version {version}, and any that its rows get before it \
              applies. Under the ranking rule no phone sends a row twice, so they are lost for good."
         );
+        if source.lacks_counts() {
+            println!("That is an upper bound, because the file lacks the counts. A .safetensors export has them.");
+        }
     }
     let (status, copy_count) = (admin.get_synchronized_status().await?, config.open()?.get_config().policy.copy_count);
     ensure!(
@@ -107,6 +113,10 @@ pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
         status.changes.parameters == changed_parameters,
         "the parameters have changed or the catalog has grown during this command; run it again"
     );
+    if list.is_some() {
+        // A listed row can have got a track during the read.
+        select_rows(&admin, (&deployment, changed_parameters), &source, list.as_deref()).await?;
+    }
     let approval = create_approval(&status.changes, change)?;
     admin.approve_with_parts(approval.clone(), spool.read_parts()?).await?;
     report_outcome(&admin, &approval).await
@@ -206,6 +216,11 @@ impl<'a> Source<'a> {
         })
     }
 
+    /// Returns whether the counts are those of a version, and the embeddings those of a file.
+    fn lacks_counts(&self) -> bool {
+        self.file.as_ref().is_some_and(|(file, _)| !file.has_rater_counts())
+    }
+
     /// Returns the rows at `indices`, which now have `statuses`, under the rule in force. Those from `row_count` on have no meaning.
     async fn read_rows(&self, indices: Range<u32>, statuses: &[TrackStatus]) -> Result<Vec<Row>> {
         let mut rows = match &self.reader {
@@ -259,11 +274,13 @@ async fn open_latest_model(admin: &Admin) -> Result<ModelReader> {
     Ok(admin.open_model(choose_version(admin, None).await?).await?.undo_marked_changes())
 }
 
-/// Returns the contributions that the `latest` version counts in the rows of one shard, and `restored_rows` do not.
+/// Returns the contributions that the `latest` version counts in the rows of one shard, and `restored_rows` do not. If their
+/// source `lacks_counts`, that can be every contribution to a row whose sums change.
 async fn count_discarded_contributions(
     admin: &Admin,
     latest: Option<&ModelReader>,
     restored_rows: &[(u32, Row)],
+    lacks_counts: bool,
 ) -> Result<u64> {
     let (Some(latest), Some(&(first, _)), Some(&(last, _))) = (latest, restored_rows.first(), restored_rows.last())
     else {
@@ -274,9 +291,11 @@ async fn count_discarded_contributions(
         // Under load the retention of that version can end before the last shard.
         Err(_) => open_latest_model(admin).await?.read_rows(first..last + 1).await?,
     };
-    // A contribution raises both lanes. A file from the rating rule keeps its raters, but has no activity.
+    // A contribution raises both lanes. A file of another deployment keeps its raters, but can lack the activity.
     let count_in_row = |(index, row): &(u32, Row)| {
-        let get_decrease = |lane: usize| current_rows[(index - first) as usize][lane].wrapping_sub(row[lane]);
+        let current = &current_rows[(index - first) as usize];
+        let row = if lacks_counts && row[..DIMENSION] != current[..DIMENSION] { &[0; LANE_COUNT] } else { row };
+        let get_decrease = |lane: usize| current[lane].wrapping_sub(row[lane]);
         u64::try_from(get_decrease(ACTIVITY_LANE).min(get_decrease(COUNT_LANE))).ok()
     };
     Ok(restored_rows.iter().filter_map(count_in_row).sum())

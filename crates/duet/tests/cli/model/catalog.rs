@@ -6,7 +6,7 @@ use duet_client::{MemoryStorage, Rating};
 use duet_config::PARTIES;
 use duet_local::{LocalCluster, LocalOptions};
 use duet_model::TrackStatus::{Active, Removed, Seeded, SeededAndRemoved, Unassigned};
-use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, Row, Rule, TrackStatus};
+use duet_model::{ACTIVITY_LANE, COUNT_LANE, DIMENSION, RankedTrack, Row, Rule, TrackStatus};
 use duet_protocol::{Digest, Parameters, Party, Version};
 use tempfile::TempDir;
 
@@ -142,6 +142,22 @@ async fn a_restore_covers_the_added_tracks_that_its_source_has_and_no_later_ones
     let rated = deployment.download_rows(Version(4)).await;
     let restored = deployment.apply_change("model restore first.safetensors").await;
     assert!(rated[1_000] != first[1_000] && restored[..1_005] == first[..1_005] && restored[1_005..] == rated[1_005..]);
+}
+
+#[tokio::test]
+async fn a_restore_of_embeddings_alone_keeps_their_norms_and_counts_what_it_may_discard() {
+    let deployment = TestDeployment::start(Rule::Ranking, None).await;
+    deployment.run_at_leader("model export first.npy").await;
+    let phones = Phones::open(deployment.directory.path()).remove_send_limit();
+    for version in 1..=3 {
+        phones.upload().await.unwrap();
+        deployment.download_rows(Version(version)).await;
+    }
+    let output = deployment.run_at_leader("model restore first.npy").await;
+    assert!(output.contains("The restore discards 3 contributions") && output.contains("upper bound"), "{output}");
+    let row = deployment.apply_change("model restore first.npy").await[7];
+    let settings = &deployment.cluster.get_deployment().get_parameters().learning;
+    assert_eq!((RankedTrack::decode(settings, &row).reliability, row[COUNT_LANE]), (0.05, 3));
 }
 
 #[tokio::test]
