@@ -247,7 +247,7 @@ async fn post_request(
     kind: RequestKind,
     head: Parts,
     body: Body,
-) -> Result<Vec<u8>, ProblemResponse> {
+) -> Result<Bytes, ProblemResponse> {
     // The ledger decides later, so it cannot find the device busy in an earlier round than this.
     let open_round = api.view.get_status().ok().map(|status| status.open_round);
     let (trees, mut known_device) = (&api.admission.trees, None);
@@ -263,6 +263,7 @@ async fn post_request(
         let priority = issuer.map_or(0.0, |issuer| issuer.compute_priority(ticket));
         let max_bytes = Request::get_length(deployment.get_key_catalog(kind), kind);
         let permit = api.admission.admit_request(device, head.extensions.get(), max_bytes, priority)?;
+        let answer_permit = permit.reserve_answer(deployment, kind)?;
         // A worker that is cut off does not see that round end.
         if api.view.get_synchronized_status().is_ok() {
             check_busy_round(&head.headers, open_round)?;
@@ -292,7 +293,7 @@ async fn post_request(
         if result.as_ref().map_or_else(|failure| awaits_capacity(kind, failure), |_| kind == RequestKind::Fetch) {
             trees.insert_request(deployment.get_catalog(), device, &request);
         }
-        Ok::<_, Failure>((result?, start_time.elapsed()))
+        Ok::<_, Failure>((answer_permit.attach_answer(result?), start_time.elapsed()))
     }
     .await;
     let kind_name = if kind == RequestKind::Upload { "upload" } else { "fetch" };

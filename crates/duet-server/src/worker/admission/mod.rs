@@ -15,8 +15,8 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{Deployment, DeviceId};
-use duet_transport::{ConnectionHandle, ProtectionGuard};
+use duet_protocol::{Deployment, DeviceId, IndexRecord, RequestKind};
+use duet_transport::{ConnectionHandle, ProtectionGuard, Source};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -37,6 +37,10 @@ use crate::Failure;
 const MAX_REQUESTS_PER_DEVICE: usize = 4;
 /// One part in this many of the memory for bodies is reserved for devices that have been refused.
 const RETRY_BUDGET_DIVISOR: usize = 8;
+/// The answers to page fetches may fill this part of the memory for bodies, so that slow refreshes stop no session.
+const PAGE_ANSWER_FRACTION: f64 = 0.5;
+/// Covers the record and the Gram matrix that come with an answer.
+const MAX_ANSWER_HEADER_BYTES: usize = 12 << 10;
 /// The memory for the lists that clients have yet to read: 20 lists of 200,000 uploads.
 const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
 /// Reads of records and lists need no token, so only this many run at once.
@@ -67,6 +71,8 @@ pub(super) struct AdmissionControl {
 pub(super) struct RequestPermit<'a> {
     admission: &'a AdmissionControl,
     device: DeviceId,
+    source: Option<Source>,
+    priority: f64,
     max_bytes: usize,
     _memory: Reservation,
     _protection: Option<ProtectionGuard>,
@@ -120,11 +126,21 @@ impl AdmissionControl {
             return Err(create_request_limit_failure());
         }
         let source = connection.map(ConnectionHandle::get_source);
-        let _memory = (self.body_budget.reserve_bytes(source, max_bytes))
-            .or_else(|_| self.retry_budget.reserve_bytes_within(priority, source, max_bytes))?;
+        let _memory = self.reserve_bytes(source, max_bytes, (1.0, priority))?;
         *request_counts.entry(device).or_default() += 1;
         let _protection = connection.map(ConnectionHandle::protect);
-        Ok(RequestPermit { admission: self, device, max_bytes, _memory, _protection })
+        Ok(RequestPermit { admission: self, device, source, priority, max_bytes, _memory, _protection })
+    }
+
+    /// Reserves within `fraction` of the budget for bodies, or else within `priority` of that part of the one for retries.
+    fn reserve_bytes(
+        &self,
+        source: Option<Source>,
+        size_bytes: usize,
+        (fraction, priority): (f64, f64),
+    ) -> Result<Reservation, Failure> {
+        (self.body_budget.reserve_bytes_within(fraction, source, size_bytes))
+            .or_else(|_| self.retry_budget.reserve_bytes_within(fraction * priority, source, size_bytes))
     }
 
     /// Returns `bytes`, which count against the budget for responses until the connection has sent or dropped them.
@@ -155,6 +171,17 @@ pub(super) fn create_request_limit_failure() -> Failure {
 }
 
 impl RequestPermit<'_> {
+    /// Reserves the memory of the answer to a request of `kind`, which a slow phone holds long after the request has ended. An
+    /// ack fits the buffers of its connection.
+    pub(super) fn reserve_answer(&self, deployment: &Deployment, kind: RequestKind) -> Result<AnswerPermit, Failure> {
+        let (size_bytes, fraction) = match kind {
+            RequestKind::Upload => return Ok(AnswerPermit(None)),
+            RequestKind::Fetch => (deployment.get_catalog().fetch_answer_bytes() + MAX_ANSWER_HEADER_BYTES, 1.0),
+            RequestKind::PageFetch => (IndexRecord::get_response_length(deployment), PAGE_ANSWER_FRACTION),
+        };
+        Ok(AnswerPermit(Some(self.admission.reserve_bytes(self.source, size_bytes, (fraction, self.priority))?)))
+    }
+
     /// Returns the request's body. A client that expects `100 Continue` sends it only now.
     ///
     /// `sent_bytes` is the length that the client has declared, or 0.
@@ -174,6 +201,18 @@ impl Drop for RequestPermit<'_> {
         if let Some(count @ 2..) = request_counts.remove(&self.device) {
             request_counts.insert(self.device, count - 1);
         }
+    }
+}
+
+/// The memory of an answer.
+pub(super) struct AnswerPermit(Option<Reservation>);
+
+impl AnswerPermit {
+    /// Returns `answer`, which keeps the reservation until the connection has sent or dropped it.
+    pub(super) fn attach_answer(self, mut answer: Vec<u8>) -> Bytes {
+        let Some(_memory) = self.0 else { return answer.into() };
+        answer.shrink_to_fit();
+        Bytes::from_owner(AdmittedResponse { bytes: answer.into(), _memory })
     }
 }
 
@@ -204,6 +243,21 @@ mod tests {
         assert!(admit(0, 1).is_ok());
         drop(permits);
         assert!(admission.request_counts.lock().is_empty());
+    }
+
+    #[test]
+    fn unread_answers_stay_within_the_memory_for_bodies_and_those_of_pages_leave_room_for_sessions() {
+        let (admission, deployment) = (AdmissionControl::default(), crate::fixture::create_deployment());
+        let answer = |kind| {
+            let permit = admission.admit_request(DeviceId([0; 16]), None, 1, 0.0)?;
+            Ok::<_, Failure>(permit.reserve_answer(&deployment, kind)?.attach_answer(Vec::new()))
+        };
+        let answers = Vec::from_iter((0..100_000).map_while(|_| answer(RequestKind::PageFetch).ok()));
+        let size_bytes = answers.len() * IndexRecord::get_response_length(&deployment);
+        assert!((Limits::MAX.body_bytes / 4..=Limits::MAX.body_bytes / 2).contains(&size_bytes), "{size_bytes}");
+        assert!(answer(RequestKind::Fetch).is_ok() && answer(RequestKind::Upload).is_ok());
+        drop(answers);
+        assert!(answer(RequestKind::PageFetch).is_ok());
     }
 
     #[test]
