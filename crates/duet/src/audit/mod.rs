@@ -73,15 +73,18 @@ impl PublicRecords for Clients {
     }
 }
 
+fn create_backoff() -> Backoff {
+    Backoff::new(MAX_RETRY_DELAY / 4, MAX_RETRY_DELAY).with_timeout(UNAVAILABILITY_TIMEOUT)
+}
+
 /// Repeats `download` while the operator answers that it is unavailable. An invalid response is never retried.
 async fn download_record<T, F>(download: impl FnMut() -> F) -> Result<Option<T>>
 where
     F: Future<Output = Result<T, duet_client::Error>>,
 {
-    let backoff = Backoff::new(MAX_RETRY_DELAY / 4, MAX_RETRY_DELAY).with_timeout(UNAVAILABILITY_TIMEOUT);
     let is_unavailable =
         |error: &duet_client::Error| matches!(error.get_code(), Some(ErrorCode::Unavailable | ErrorCode::Overloaded));
-    match retry(backoff, download, is_unavailable).await {
+    match retry(create_backoff(), download, is_unavailable).await {
         Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::ListsDeleted)) => Ok(None),
         result => Ok(Some(result?)),
     }
@@ -116,8 +119,9 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
     pub async fn check_history(&self, checkpoint: Option<&SignedVersion>) -> Result<Report> {
         let checkpoint = checkpoint.map(|signed| signed.verify(self.deployment)).transpose();
         let checkpoint = checkpoint.context("the checkpoint is invalid")?;
-        let head = self.find_head().await?;
-        let (first, last) = (checkpoint.map_or(Version(0), |record| record.version), head.record.version);
+        let first = checkpoint.map_or(Version(0), |record| record.version);
+        let head = self.find_head(first).await?;
+        let last = head.record.version;
         ensure!(last >= first, "an operator's latest version is {last}, but version {first} was already published");
         let lookback_count = if last > first { self.get_max_staleness() - 1 } else { 0 };
         let start = Version(first.0.saturating_sub(lookback_count).max(first.0.min(1)));
@@ -191,9 +195,16 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
     }
 
     /// Returns the older of the two heads. One operator learns of a publication shortly before the other.
-    async fn find_head(&self) -> Result<SignedVersion> {
-        let [leader, helper] = self.download_heads().await?;
-        Ok(std::cmp::min_by_key(leader, helper, |signed| signed.record.version))
+    /// A worker that has just been paused or cut off is behind for a few seconds, so a head below `min_version` is read again.
+    async fn find_head(&self, min_version: Version) -> Result<SignedVersion> {
+        let mut backoff = create_backoff();
+        loop {
+            let [leader, helper] = self.download_heads().await?;
+            let head = std::cmp::min_by_key(leader, helper, |signed| signed.record.version);
+            if head.record.version >= min_version || !backoff.wait(Duration::ZERO).await {
+                return Ok(head);
+            }
+        }
     }
 
     async fn download_heads(&self) -> Result<[SignedVersion; 2]> {

@@ -322,7 +322,21 @@ async fn a_round_below_its_minimum_needs_the_change_that_releases_it() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_is_briefly_behind_the_checkpoint_is_no_rollback() {
+    let history = History::new_valid();
+    let checkpoint = history.versions[0].last();
+    history.unpublished_count.set(2);
+    let catch_up = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        history.unpublished_count.set(0);
+    };
+    let auditor = history.get_auditor();
+    let (result, ()) = tokio::join!(auditor.check_history(checkpoint), catch_up);
+    assert_eq!(Some(&result.unwrap().head), checkpoint);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_checkpoint_exposes_a_rollback_and_a_fork() {
     let checkpoint = Some(&History::new_valid().versions[0][2]);
     let report = History::new_valid().get_auditor().check_history(checkpoint).await.unwrap();
