@@ -4,7 +4,9 @@ use super::columns::{Columns, TIME_COLUMN, advise_columns, is_time};
 use super::error::ParseError;
 use super::header::find_header;
 use super::options::ReadOptions;
-use super::records::{AMBIGUOUS_COMMENT, COMMENT_MARKERS, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value};
+use super::records::{
+    AMBIGUOUS_COMMENT, COMMENT_MARKERS, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
+};
 
 /// What SQL, pandas and spreadsheets write for a missing ID.
 const MISSING_IDS: [&str; 3] = ["\\N", "<NA>", "#N/A"];
@@ -20,6 +22,8 @@ pub(super) struct Layout {
     pub reference: Option<Record>,
     /// The last line that precedes the data.
     preamble_end: usize,
+    /// The line of the header, or else the first line of data.
+    first_line: usize,
     /// The number of entries that a Matrix Market file declares.
     declared_count: Option<usize>,
     /// See [`ReadOptions::has_comments`].
@@ -46,8 +50,16 @@ impl Layout {
             None => Columns::from_contract(reference, options.is_rating_optional),
         };
         let columns = columns.map_err(|reason| ParseError::Line(reference.line, advise_columns(&reason, reference)))?;
-        let reference = options.columns.is_none().then(|| reference.clone());
-        Ok(Self { header, columns, reference, preamble_end, declared_count, has_comments: options.has_comments })
+        let (first_line, reference) = (reference.line, options.columns.is_none().then(|| reference.clone()));
+        Ok(Self {
+            header,
+            columns,
+            reference,
+            preamble_end,
+            first_line,
+            declared_count,
+            has_comments: options.has_comments,
+        })
     }
 
     /// Returns whether `record` holds a rating. Concatenated files repeat the header.
@@ -60,12 +72,8 @@ impl Layout {
         // A line of a log, such as `#1fan,Home`, has no number that distinguishes it from a comment.
         let first_word = record.fields[0].trim_start_matches(COMMENT_MARKERS);
         let has_ids = self.columns.list_indices().all(|column| column < record.count_used_fields());
-        if record.is_comment
-            && self.columns.rating.is_none()
-            && has_ids
-            && !first_word.is_empty()
-            && !first_word.contains(' ')
-        {
+        let is_leading_note = record.line < self.first_line && first_word.contains(' ');
+        if record.is_comment && self.columns.rating.is_none() && has_ids && !first_word.is_empty() && !is_leading_note {
             return self.has_comments.map(|has_comments| !has_comments).ok_or_else(|| AMBIGUOUS_COMMENT.into());
         }
         Ok(!record.is_comment)
@@ -125,7 +133,16 @@ impl Layout {
         if self.header.is_none() && !record.fields.iter().skip(TIME_COLUMN).all(is_time_or_missing) {
             return Err(advise_columns("a file without a header has only a time after the rating", record));
         }
-        Ok(())
+        // Row numbers precede the IDs. A later column can have the name of a time or of an index, and still hold ratings.
+        let Columns { user, track, rating: None } = self.columns else { return Ok(()) };
+        let mut other_fields =
+            record.fields.iter().enumerate().skip(user.min(track)).filter(|(index, _)| ![user, track].contains(index));
+        match other_fields.find(|(_, field)| is_number(field) && !is_time(field)) {
+            Some((index, _)) => {
+                Err(advise_columns(&format!("column {} is no time, and may hold ratings", index + 1), record))
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn check_rating_count(&self, count: usize) -> Result<(), ParseError> {

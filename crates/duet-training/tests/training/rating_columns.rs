@@ -199,6 +199,9 @@ fn no_line_of_a_log_is_taken_for_something_else() {
     for (text, expected) in [
         ("cancion,usuario\n7,a\n", "line 1: the line has no number"),
         ("a,7\n#1fan,8\n", "line 2: the line starts like a comment"),
+        ("track,user_id\n#9 Dream,a\nHome,a\n", "line 2: the line starts like a comment"),
+        ("user_id,track_id,last_rating\na,7,4\n", "line 2: column 3 is no time, and may hold ratings"),
+        ("user_id,track_id,(No column name)\na,7,4\n", "line 2: column 3 is no time, and may hold ratings"),
         ("a,7\nb,8,2\n", "line 2: found 3 columns"),
         ("u1,t1\nu1,\"t2\nu2,t1\n", "line 2: a quote opens a field"),
     ] {
@@ -208,6 +211,10 @@ fn no_line_of_a_log_is_taken_for_something_else() {
     assert_eq!(
         describe_ratings("#1fan,8\na,7\n", ReadOptions { has_comments: Some(false), ..options }),
         "#1fan/8=1 a/7=1"
+    );
+    assert_eq!(
+        describe_ratings("track,user_id\n#9 Dream,a\nHome,a\n", ReadOptions { has_comments: Some(false), ..options }),
+        "a/#9 Dream=1 a/Home=1"
     );
     assert_eq!(describe_ratings("ann,Home\n", ReadOptions { has_header: Some(false), ..options }), "ann/Home=1");
 }
