@@ -1,6 +1,7 @@
 //! Sessions under `rule = "app_supplied"`, whose updates the app computes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use duet_client::{Error, Row};
 
@@ -26,17 +27,21 @@ pub struct FetchedRows {
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Phone {
-    /// Privately fetches up to 300 rows, once this phone's last upload is published.
+    /// Privately fetches up to 300 rows, once this phone's last upload is published. The leader may defer it, like any session.
     #[uniffi::method(default(cancellation = None))]
     pub async fn fetch_rows(
         self: Arc<Self>,
         rows: Vec<u32>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<FetchedRows, DuetError> {
+        let cancellation_delay_ms = self.cancellation_delay_ms;
         let call = self.start_call(cancellation, async move |device| {
             let mut phone = device.lock_phone().await?;
             device.open_session.lock().take();
-            let session = phone.start_session(&rows).await?;
+            device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
+            let result = phone.start_session(&rows).await;
+            device.store_session_delay(&phone);
+            let session = result?;
             let convert_row = |(row, lanes): (u32, &Option<Row>)| Some(ModelRow { row, lanes: (*lanes)?.into() });
             let rows = rows.into_iter().zip(&session.fetched.rows).filter_map(convert_row).collect();
             let version = session.fetched.version.0;
@@ -60,7 +65,9 @@ impl Phone {
             let session = device.open_session.lock().take();
             let message = "each upload_rows needs a fetch_rows of its own before it";
             let session = session.ok_or_else(|| Error::InvalidArgument(message.into()))?;
-            Ok(phone.finish_session(session, rows).await?.into())
+            let result = phone.finish_session(session, rows).await;
+            device.store_session_delay(&phone);
+            Ok(result?.into())
         });
         call.await
     }

@@ -103,12 +103,13 @@ impl Phone {
         *self.device.token.lock() = Some(token);
     }
 
-    /// Sets or replaces the ratings of later calls that pass none. They are not stored.
+    /// Sets or replaces the ratings of later calls that pass none. They are not stored. A running session that has
+    /// not trained yet omits the removed ones.
     pub fn set_ratings(&self, ratings: Vec<Rating>) {
         self.device.ratings.set_ratings(ratings);
     }
 
-    /// Returns the time from the end of the last `run_session`, also of a failed or cancelled one, to the next session.
+    /// Returns the time from the end of the last session, also of a failed or cancelled one, to the next session.
     pub fn get_next_session_delay_ms(&self) -> u64 {
         self.device.next_session_delay_ms.load(Ordering::Relaxed)
     }
@@ -128,10 +129,10 @@ impl Phone {
             let mut phone = device.lock_phone().await?;
             // A session that ended during the wait for the lock has stored its own delay.
             device.next_session_delay_ms.store(cancellation_delay_ms, Ordering::Relaxed);
+            phone.set_rating_source(ratings.is_none().then(|| device.ratings.create_source()));
             let (ratings, _call) = device.ratings.start_call(ratings).await?;
             let result = phone.run_session(&ratings).await;
-            let next_session_delay_ms = phone.get_next_session_delay().as_millis() as u64;
-            device.next_session_delay_ms.store(next_session_delay_ms, Ordering::Relaxed);
+            let next_session_delay_ms = device.store_session_delay(&phone);
             let duet_client::SessionReport { ack, is_resumed, dropped_row_count, withheld_rating_count, .. } = result?;
             let dropped_row_count = dropped_row_count as u32;
             Ok(SessionReport {
@@ -233,6 +234,13 @@ impl Device {
         let mut recommender = recommender.lock_owned().await;
         self.token.lock().iter().for_each(|token| recommender.set_token(token));
         Ok(recommender)
+    }
+
+    /// Makes the delay that `phone` has drawn readable without its lock, and returns it in milliseconds.
+    fn store_session_delay(&self, phone: &duet_client::Phone) -> u64 {
+        let delay_ms = phone.get_next_session_delay().as_millis() as u64;
+        self.next_session_delay_ms.store(delay_ms, Ordering::Relaxed);
+        delay_ms
     }
 
     fn get_clients(&self) -> Result<Clients, DuetError> {

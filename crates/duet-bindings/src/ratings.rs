@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_client::Error;
+use duet_client::{Error, RatingSource};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -26,7 +26,7 @@ type Ratings = Arc<[duet_client::Rating]>;
 pub(crate) struct RatingStore {
     /// After new ratings, a call starts 1 to 2 times this long after the end of the last one at the earliest.
     min_interval: Duration,
-    state: Mutex<StoreState>,
+    state: Arc<Mutex<StoreState>>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ pub(crate) struct CallGuard<'a>(&'a RatingStore);
 
 impl RatingStore {
     pub(crate) fn new(upload_delay: Duration) -> Self {
-        Self { min_interval: upload_delay.min(MAX_MIN_INTERVAL), state: Mutex::default() }
+        Self { min_interval: upload_delay.min(MAX_MIN_INTERVAL), state: Arc::default() }
     }
 
     pub(crate) fn set_ratings(&self, ratings: Vec<Rating>) {
@@ -66,6 +66,12 @@ impl RatingStore {
             ratings.map(|ratings| self.convert_ratings(ratings)).or_else(|| self.state.lock().ratings.clone());
         let message = "the phone has no ratings: call set_ratings, or pass them to this call";
         ratings.ok_or_else(|| Error::InvalidArgument(message.into()))
+    }
+
+    /// Returns a function that reads the ratings of the latest [`Self::set_ratings`].
+    pub(crate) fn create_source(&self) -> RatingSource {
+        let state = self.state.clone();
+        Arc::new(move || state.lock().ratings.clone().unwrap_or_default())
     }
 
     pub(crate) fn track_call(&self) -> CallGuard<'_> {

@@ -23,7 +23,7 @@ pub use error::Error;
 pub use pacing::PacingLimits;
 pub use phone::{
     CacheInfo, FetchedTree, HomeScreen, MAX_CANDIDATE_COUNT, OpenSession, Phone, PhoneOptions, PreparedUpload,
-    Recommender, SessionKeys, SessionReport, TrainingInput, UpdateKeys,
+    RatingSource, Recommender, SessionKeys, SessionReport, TrainingInput, UpdateKeys,
 };
 pub use retry::RetryPolicy;
 pub use storage::{FileStorage, MemoryStorage, Storage};

@@ -3,7 +3,7 @@
 use tokio::time::Instant;
 
 use super::{FetchedTree, Phone, wait_for_deadline};
-use crate::{Error, FetchedRows, Row, VerifiedAck};
+use crate::{Error, FetchedRows, PacingLimits, Row, VerifiedAck};
 
 /// The result of [`Phone::start_session`]. It has no `Debug` output.
 pub struct OpenSession {
@@ -16,10 +16,20 @@ pub struct OpenSession {
 
 impl Phone {
     /// Waits until this phone's last upload is published, and fetches `row_indices` for [`Phone::finish_session`].
+    ///
+    /// It fails with [`Error::Deferred`] while the leader has enough sessions. Both steps set [`Phone::get_next_session_delay`].
     pub async fn start_session(&mut self, row_indices: &[u32]) -> Result<OpenSession, Error> {
+        self.next_session_delay = PacingLimits::draw_failure_delay();
         self.connection.reset_sent_bytes();
-        self.wait_for_publication().await?;
-        let (fetched, tree) = self.fetch_rows_and_tree(row_indices).await?;
+        let fetch = async {
+            self.check_deferral().await?;
+            self.wait_for_publication().await?;
+            self.fetch_rows_and_tree(row_indices).await
+        };
+        let (fetched, tree) = match fetch.await {
+            Ok(result) => result,
+            Err(error) => return self.schedule_next_session(Some(&error)).await.and(Err(error)),
+        };
         self.draw_resume_time();
         Ok(OpenSession { fetched, tree, resume_at: self.resume_at })
     }
@@ -31,6 +41,8 @@ impl Phone {
         wait_for_deadline(resume_at).await;
         let geometry = self.connection.derive_geometry(fetched.changed_parameters);
         self.prepare_supplied_rows((fetched.version, Some(geometry)), tree, rows).await?;
-        Ok(self.flush_outbox().await?.expect("the outbox has just been filled"))
+        let result = self.flush_outbox().await;
+        self.schedule_next_session(result.as_ref().err()).await?;
+        Ok(result?.expect("the outbox has just been filled"))
     }
 }

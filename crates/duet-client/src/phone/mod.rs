@@ -34,7 +34,7 @@ pub use self::home_screen::{CacheInfo, HomeScreen};
 pub use self::outbox::PreparedUpload;
 pub use self::pregenerated::{SessionKeys, UpdateKeys};
 pub use self::recommendation::{MAX_CANDIDATE_COUNT, Recommender};
-pub use self::session::{SessionReport, TrainingInput};
+pub use self::session::{RatingSource, SessionReport, TrainingInput};
 use self::state::SentCount;
 use self::store::StateStore;
 pub use self::tree::FetchedTree;
@@ -86,6 +86,7 @@ pub struct Phone {
     fetched_parameters: Option<(Version, Option<MutableParameters>)>,
     allows_any_update: bool,
     has_complete_ratings: bool,
+    rating_source: Option<RatingSource>,
 }
 
 impl Phone {
@@ -125,6 +126,7 @@ impl Phone {
             fetched_parameters: None,
             allows_any_update: false,
             has_complete_ratings: false,
+            rating_source: None,
         }
     }
 

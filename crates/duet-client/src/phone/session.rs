@@ -1,5 +1,6 @@
 //! Training sessions and recommendations.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ use crate::{Error, FetchedRows, PacingLimits, Rating, Row, VerifiedAck};
 
 // The rows of one session fit in one key.
 const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
+
+/// Returns the listener's current ratings.
+pub type RatingSource = Arc<dyn Fn() -> Arc<[Rating]> + Send + Sync>;
 
 /// The ratings of one session and their rows. It has no `Debug` output.
 #[derive(Clone)]
@@ -68,20 +72,7 @@ impl Phone {
         self.next_session_delay = PacingLimits::draw_failure_delay();
         let result = self.deliver_update(ratings).await;
         self.store_sent_count().await?;
-        let (limits, window) = match &result {
-            Ok(_) => (PacingLimits::AFTER_ACK, self.connection.get_next_session_window()),
-            Err(error) => (PacingLimits::AFTER_FAILURE, error.get_retry_window().unwrap_or_default()),
-        };
-        self.next_session_delay = limits.draw_delay(window, &mut create_secret_rng());
-        if result.as_ref().is_err_and(|error| error.get_retry_window().is_some()) {
-            // New phones would otherwise all return to the few workers in the deployment file.
-            let next_worker_url = self.connection.draw_worker_url();
-            let change = self.store.update(|state| {
-                state.next_worker_url = next_worker_url;
-                Ok(())
-            });
-            change.await?;
-        }
+        self.schedule_next_session(result.as_ref().err()).await?;
         let (ack, trained_drop_count) = result?;
         let withheld_rating_count = self.store.read(|state| Ok(state.withheld_rating_count)).await?;
         Ok(SessionReport {
@@ -93,10 +84,36 @@ impl Phone {
         })
     }
 
-    /// Returns the time from the end of the last [`Phone::run_session`], also of one that failed or was dropped, to the
+    /// Makes later sessions call `source` just before they train, and omit each rating whose row it no longer returns. A
+    /// session can wait for minutes before that.
+    pub fn set_rating_source(&mut self, source: Option<RatingSource>) {
+        self.rating_source = source;
+    }
+
+    /// Returns the time from the end of the last session, also of one that failed or was dropped, to the
     /// next session.
     pub fn get_next_session_delay(&self) -> Duration {
         self.next_session_delay
+    }
+
+    /// Draws the time to the next session, after one that has ended with `error` or with an ack.
+    pub(super) async fn schedule_next_session(&mut self, error: Option<&Error>) -> Result<(), Error> {
+        let retry_window = error.and_then(Error::get_retry_window);
+        let (limits, window) = match error {
+            None => (PacingLimits::AFTER_ACK, self.connection.get_next_session_window()),
+            Some(_) => (PacingLimits::AFTER_FAILURE, retry_window.unwrap_or_default()),
+        };
+        self.next_session_delay = limits.draw_delay(window, &mut create_secret_rng());
+        if retry_window.is_none() {
+            return Ok(());
+        }
+        // New phones would otherwise all return to the few workers in the deployment file.
+        let next_worker_url = self.connection.draw_worker_url();
+        let change = self.store.update(|state| {
+            state.next_worker_url = next_worker_url;
+            Ok(())
+        });
+        change.await
     }
 
     /// Returns the ack and, if the phone trained, the number of dropped rows.
@@ -127,7 +144,7 @@ impl Phone {
         }
     }
 
-    async fn check_deferral(&self) -> Result<(), Error> {
+    pub(super) async fn check_deferral(&self) -> Result<(), Error> {
         self.get_token()?;
         let mut backoff = Backoff::new(self.options.retry);
         loop {
@@ -199,7 +216,7 @@ impl Phone {
         input: TrainingInput,
         mut rng: ChaCha12Rng,
     ) -> Result<PreparedUpload, Error> {
-        let connection = self.connection.clone();
+        let (connection, rating_source) = (self.connection.clone(), self.rating_source.clone());
         let TrainingInput {
             version,
             changed_parameters,
@@ -228,6 +245,11 @@ impl Phone {
         let upload = self.fill_outbox((version, Some(geometry)), tree, move |state, catalog, tree| {
             check.apply_to_state(state, &rated_row_indices);
             let participation = &state.participation;
+            let current_rows =
+                rating_source.map(|source| HashSet::<_>::from_iter(source().iter().map(|rating| rating.row)));
+            let is_current =
+                |(rating, _): &(Rating, Row)| current_rows.as_ref().is_none_or(|rows| rows.contains(&rating.row));
+            let (ratings, rows): (Vec<_>, Vec<_>) = ratings.into_iter().zip(rows).filter(is_current).unzip();
             let min_version = participation.get_min_version();
             if version.0 < min_version {
                 let message = format!("the input is from version {version}, expected at least {min_version}");

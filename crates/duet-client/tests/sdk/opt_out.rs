@@ -67,3 +67,14 @@ async fn a_session_that_follows_at_once_repeats_no_rating_of_an_upload_whose_ack
         assert_eq!(cluster.publish_rater_counts(&ratings), [1; 5]);
     }
 }
+
+#[tokio::test]
+async fn a_rating_that_is_deleted_after_the_fetch_is_not_sent() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(5));
+    let (mut phone, mut rng) = (cluster.create_phone().0, rand::SeedableRng::seed_from_u64(1));
+    let input = phone.fetch_training_input(&ratings, &mut rng).await.unwrap();
+    phone.set_rating_source(Some(std::sync::Arc::new(|| create_ratings(3).into())));
+    phone.prepare_upload(input, rng).await.unwrap();
+    phone.flush_outbox().await.unwrap();
+    assert_eq!(cluster.publish_rater_counts(&ratings), [1, 1, 1, 0, 0]);
+}

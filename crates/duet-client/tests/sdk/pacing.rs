@@ -123,3 +123,19 @@ async fn a_device_at_its_limit_keeps_its_outbox_and_a_range_rejection_ends_the_u
     phone.run_session(&ratings).await.unwrap();
     assert_eq!(cluster.publish_rater_counts(&ratings), [1; 5]);
 }
+
+#[tokio::test]
+async fn a_session_of_an_apps_own_rule_is_deferred_and_scheduled_too() {
+    let cluster = MockCluster::start(1);
+    cluster.lock().service.pacing.deferral = Some(WINDOW);
+    let mut phone = cluster.create_phone().0;
+    assert!(matches!(phone.start_session(&[7]).await, Err(Error::Deferred(WINDOW))));
+    assert_in_window(phone.get_next_session_delay());
+    assert!(cluster.lock().requests.is_empty());
+
+    cluster.lock().service.pacing = duet_protocol::http::Pacing { next_session: WINDOW, deferral: None };
+    let mut phone = cluster.create_phone().0;
+    let session = phone.start_session(&[7]).await.unwrap();
+    phone.finish_session(session, vec![(7, [1; 68])]).await.unwrap();
+    assert_in_window(phone.get_next_session_delay());
+}

@@ -102,3 +102,25 @@ async fn the_expired_first_session_of_each_earlier_format_is_sent_again() {
         assert_eq!(cluster.publish_rater_counts(&ratings), [1; 10], "format_version={format_version}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Once 0.5.0 has learned that a discarded upload is listed, it keeps only the end of that upload's window.
+    #[tokio::test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the phone takes its own upload for a lost one")]
+    async fn a_state_of_0_5_0_that_has_forgotten_its_discarded_upload_withholds_nothing() {
+        let (cluster, id) =
+            (crate::lost_history::start_cluster(Default::default()), DISCARDED_UPLOAD_ID.parse::<UploadId>().unwrap());
+        let mut bytes = read_state(&cluster, DISCARDED_UPLOAD);
+        let id_offset = bytes.windows(id.0.len()).position(|window| window == id.0).unwrap();
+        let end_round_offset = id_offset - 32;
+        bytes[end_round_offset - size_of::<u32>()..].fill(0);
+        bytes[end_round_offset] = 16;
+        cluster.lock().lists[0].push(id);
+        cluster.lock().publish_version();
+        let report = open_state(&cluster, bytes).run_session(&create_ratings(4)).await.unwrap();
+        assert_eq!(report.withheld_rating_count, 0, "the phone takes its own upload for a lost one");
+    }
+}

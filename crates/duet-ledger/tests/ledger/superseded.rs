@@ -72,3 +72,19 @@ fn the_upgrade_admits_no_upload_that_a_round_of_earlier_rules_supersedes() {
     let repeat = CheckedUpload { device: create_upload(2, 0).device, ..create_upload(5, 1) };
     assert_eq!(pair.submit_uploads(&[repeat]), [Verdict::Expired]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// An upload does not name its subject, and neither does its expiry.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "an expired upload is listed")]
+    fn an_upload_that_expires_for_one_subject_is_listed_for_no_other() {
+        let mut pair = create_pair(Rule::Ranking, Rules::LATEST);
+        pair.submit_uploads(&[create_own_upload(1, 0)]);
+        pair.complete_rounds(1);
+        assert!(is_closed(&pair, &create_own_upload(2, 0)));
+        assert_eq!(pair.submit_uploads(&[create_upload(2, 0)]), [Verdict::Expired], "an expired upload is listed");
+    }
+}
