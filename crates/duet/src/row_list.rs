@@ -1,5 +1,6 @@
 //! The lists of rows that commands take, such as `7,100-199`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -8,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 /// Returns for each of `row_count` rows whether `list` names it.
 pub fn parse_selection(list: &str, row_count: usize) -> Result<Vec<bool>> {
     let mut selection = vec![false; row_count];
-    split_entries(list).try_for_each(|entry| select_entry(entry, &mut selection))?;
+    let mut entries = list.split_whitespace().flat_map(|word| word.split_terminator(','));
+    entries.try_for_each(|entry| select_entry(entry, &mut selection))?;
     Ok(selection)
 }
 
@@ -27,11 +29,8 @@ fn parse_file(text: &str, row_count: usize) -> Result<Vec<bool>> {
             "line {number} has {} values, which may be columns or a thousands separator; write one row or range on each line",
             entries.len()
         ),
-        ([_], Some((_, entries))) if is_grouped_number(entries) => {
-            bail!(
-                "{:?} may be one number with thousands separators; write one row or range on each line",
-                entries.join(",")
-            )
+        ([_], Some((_, entries))) if may_have_digit_groups(text, entries) => {
+            bail!("its line may have numbers with thousands separators; write one row or range on each line")
         }
         _ => {}
     }
@@ -48,18 +47,24 @@ fn parse_file(text: &str, row_count: usize) -> Result<Vec<bool>> {
     Ok(selection)
 }
 
-fn split_entries(list: &str) -> impl Iterator<Item = &str> {
-    let is_separator = |character: char| character.is_whitespace() || [',', ';', '"'].contains(&character);
-    list.split(is_separator).filter(|entry| !entry.is_empty())
+fn is_separator(character: char) -> bool {
+    character.is_whitespace() || [',', ';', '"'].contains(&character)
 }
 
-/// Returns whether `entries` are the groups of a number such as 1,200,000.
-fn is_grouped_number(entries: &[&str]) -> bool {
-    let is_group = |(index, entry): (usize, &&str)| {
-        (entry.len() == 3 || index == 0 && entry.len() < 3) && entry.bytes().all(|byte| byte.is_ascii_digit())
-    };
-    // No catalog has 10^8 rows.
-    entries.concat().len() <= 8 && entries.iter().enumerate().all(is_group)
+fn split_entries(line: &str) -> impl Iterator<Item = &str> {
+    line.split(is_separator).filter(|entry| !entry.is_empty())
+}
+
+/// Returns whether the `entries` of `line` can be one number such as `1,200`, or several such as `1,200; 1,205`.
+fn may_have_digit_groups(line: &str, entries: &[&str]) -> bool {
+    let is_group = |entry: &str| entry.len() <= 3 && entry.bytes().all(|byte| byte.is_ascii_digit());
+    let is_grouped = |pair: &[&str]| is_group(pair[0]) && is_group(pair[1]) && pair[1].len() == 3;
+    let separators = line.trim_matches(is_separator).split(|character| !is_separator(character));
+    match BTreeSet::from_iter(separators.filter(|separator| !separator.is_empty())).len() {
+        // No catalog has 10^8 rows.
+        1 => entries.concat().len() <= 8 && entries.windows(2).all(is_grouped),
+        _ => entries.windows(2).any(is_grouped),
+    }
 }
 
 fn select_entry(entry: &str, selection: &mut [bool]) -> Result<()> {
@@ -74,8 +79,6 @@ fn select_entry(entry: &str, selection: &mut [bool]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::rngs::ChaCha8Rng;
     use rand::seq::IndexedRandom;
     use rand::{RngExt, SeedableRng};
@@ -106,6 +109,8 @@ mod tests {
             ("0,1160\n1,1161\n", "line 1 has 2 values"),
             ("999\r\n\"1,200\"\r\n", "line 2 has 2 values"),
             ("1,200\n", "thousands separators"),
+            ("\"1,200\",\"1,205\"\r\n", "thousands separators"),
+            ("1,300; 1,305\n", "thousands separators"),
             ("0\n1150\n", "header"),
             ("0\t1150\n", "index"),
             ("7\nrow\n", "line 2: \"row\" is neither"),

@@ -48,7 +48,7 @@ pub struct CatalogOutcome {
 struct PreparedUpdate {
     update: Arc<CatalogUpdate>,
     parts: Vec<Vec<u8>>,
-    are_rows_checked: bool,
+    needs_row_check: bool,
     distribution_time: Option<Instant>,
 }
 
@@ -64,8 +64,18 @@ impl Admin {
         Ok(self.get_model(latest.version).await?.1.gram.clone())
     }
 
-    /// Leader: returns once both operators have agreed on `request`. After any error it is safe to repeat.
+    /// Leader: returns once both operators have agreed on `request`. After any error it is safe to repeat. A row that is in use
+    /// takes no seed.
     pub async fn update_catalog(&self, request: &CatalogRequest) -> Result<CatalogOutcome> {
+        self.agree_on_update(request, false).await
+    }
+
+    /// Like [`Self::update_catalog`] with [`CatalogRequest::Add`], but fails if a row would take no seed or holds a removed track.
+    pub async fn add_tracks(&self, seeds: Vec<Option<Seed>>, input_hash: Digest) -> Result<CatalogOutcome> {
+        self.agree_on_update(&CatalogRequest::Add { seeds, input_hash }, true).await
+    }
+
+    async fn agree_on_update(&self, request: &CatalogRequest, checks_rows: bool) -> Result<CatalogOutcome> {
         ensure!(self.party == Party::Leader, "only the leader adds and removes tracks; use its configuration");
         let (mut status, deadline) = (self.get_catalog_status().await?, Instant::now() + AGREEMENT_TIMEOUT);
         let input_hash = match request {
@@ -83,7 +93,7 @@ impl Admin {
                 prepared.take_if(|old| (old.update.sequence_number, old.update.change_count) != counts);
                 let prepared = match &mut prepared {
                     Some(prepared) => prepared,
-                    None => prepared.insert(self.prepare_catalog_update(&status, request, input_hash)?),
+                    None => prepared.insert(self.prepare_catalog_update(&status, request, input_hash, checks_rows)?),
                 };
                 self.propose_catalog_update(prepared, request).await
             } else {
@@ -112,6 +122,7 @@ impl Admin {
         status: &CatalogStatus,
         request: &CatalogRequest,
         input_hash: Digest,
+        needs_row_check: bool,
     ) -> Result<PreparedUpdate> {
         let parameters = self.deployment.get_first_parameters().apply_changes(Some(status.parameters));
         let (first_row, settings) = (status.unassigned_rows.start, &parameters.learning);
@@ -150,7 +161,7 @@ impl Admin {
         Ok(PreparedUpdate {
             update: update.into(),
             parts: parts.into_values().collect(),
-            are_rows_checked: false,
+            needs_row_check,
             distribution_time: None,
         })
     }
@@ -184,13 +195,13 @@ impl Admin {
         prepared: &mut PreparedUpdate,
         request: &CatalogRequest,
     ) -> Result<Result<(), CatalogObstacle>> {
-        if let (CatalogRequest::Add { seeds, .. }, false) = (request, prepared.are_rows_checked) {
+        if let (CatalogRequest::Add { seeds, .. }, true) = (request, prepared.needs_row_check) {
             if let Some(cause) = self.find_used_row(prepared.update.change.get_added_rows(), seeds).await? {
                 // The rows may be those of a concurrent addition.
                 let is_current = self.get_catalog_status().await?.update_count == prepared.update.sequence_number;
                 return Ok(Err(if is_current { CatalogObstacle::Refused(cause) } else { CatalogObstacle::Conflict }));
             }
-            prepared.are_rows_checked = true;
+            prepared.needs_row_check = false;
         }
         let request = ProposeCatalogUpdate { update: prepared.update.clone() };
         let result = self.primary.call(request, CALL_TIMEOUT).await?;

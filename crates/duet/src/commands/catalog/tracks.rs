@@ -62,7 +62,7 @@ pub async fn add_tracks(
     let input_hash = identify_batch(&std::fs::read(&path)?, batch_id.as_deref(), seeds.iter().any(Option::is_some));
     let is_identified = batch_id.is_some() || has_distinct_seeds(&seeds);
     let has_seeds = Vec::from_iter(seeds.iter().map(Option::is_some));
-    let outcome = admin.update_catalog(&CatalogRequest::Add { seeds, input_hash }).await?;
+    let outcome = admin.add_tracks(seeds, input_hash).await?;
     let rows = outcome.update.change.get_added_rows();
     ensure!(
         is_identified || !outcome.is_repeated,
