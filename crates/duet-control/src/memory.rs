@@ -13,6 +13,10 @@ use crate::{RangeId, WorkerStatus};
 pub const MIB: u64 = 1 << 20;
 /// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit for phones.
 pub const BASE_BYTES: u64 = 448 * MIB;
+/// [`BASE_BYTES`] includes the memory of this many evaluation threads.
+const BASE_THREAD_COUNT: usize = 4;
+/// The allocator's heaps and the kernels' buffers of each further thread, in all pools. Saturated workers took up to 19 MiB.
+pub const BYTES_PER_THREAD: u64 = 24 * MIB;
 /// A serving table of 117 bytes a row, two accumulators of up to 144 with their layouts, and a slice of a further pass. The
 /// second table takes the memory of an accumulator.
 const BYTES_PER_ROW: u64 = 500;
@@ -101,6 +105,26 @@ pub fn get_max_range_count(parameters: &Parameters) -> u16 {
 /// as many workers.
 pub fn find_min_range_count(parameters: &Parameters, rule: Rule, memory_bytes: u64) -> Option<u16> {
     (1..=get_max_range_count(parameters)).find(|count| compute_required_bytes(parameters, rule, *count) <= memory_bytes)
+}
+
+/// Returns what the largest range that the primary could assign under `rule` leaves of `memory_bytes`, or `None` if no
+/// range fits. Further threads use it first, and then phones.
+pub fn compute_spare_bytes(parameters: &Parameters, rule: Rule, memory_bytes: u64) -> Option<u64> {
+    let range_count = find_min_range_count(parameters, rule, memory_bytes)?;
+    // The primary does not slice a further pass if the workers can hold their ranges with wide rows.
+    let required_bytes = [rule, Rule::AppSupplied].map(|rule| compute_required_bytes(parameters, rule, range_count));
+    required_bytes.into_iter().filter_map(|byte_count| memory_bytes.checked_sub(byte_count)).min()
+}
+
+/// Returns the memory that `thread_count` evaluation threads need in addition to [`compute_required_bytes`].
+pub fn compute_thread_bytes(thread_count: usize) -> u64 {
+    BYTES_PER_THREAD.saturating_mul(thread_count.saturating_sub(BASE_THREAD_COUNT) as u64)
+}
+
+/// Returns the most evaluation threads, up to `max_count`, that fit in `memory_bytes` beside any range that it can hold.
+pub fn find_thread_count(parameters: &Parameters, memory_bytes: u64, max_count: usize) -> usize {
+    let spare_bytes = compute_spare_bytes(parameters, parameters.learning.rule, memory_bytes).unwrap_or(0);
+    max_count.min(BASE_THREAD_COUNT + (spare_bytes / BYTES_PER_THREAD) as usize)
 }
 
 /// Returns why the `workers` that are not draining could not all hold a range with the `changed` parameters, if those

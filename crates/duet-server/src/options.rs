@@ -29,6 +29,7 @@ pub struct NodeOptions {
 }
 
 /// The further options of a worker.
+#[derive(Clone)]
 pub struct WorkerOptions {
     /// Where the worker accepts requests from phones and auditors.
     pub https_listen: SocketAddr,
@@ -38,7 +39,7 @@ pub struct WorkerOptions {
     pub is_url_configured: bool,
     /// The worker's failure domain, or an empty string. Copies go to different domains where possible.
     pub zone: String,
-    /// The number of cores that the kernels use.
+    /// The most cores that the kernels use. See [`Self::find_thread_count`].
     pub thread_count: usize,
     /// What the process may use.
     pub resources: Resources,
@@ -48,6 +49,13 @@ pub struct WorkerOptions {
     pub shares_damaged_copies: bool,
     /// Whether an administrator may flip bits in the worker's memory, for tests.
     pub allows_memory_faults: bool,
+}
+
+impl WorkerOptions {
+    /// Returns `thread_count`, or fewer if the rule and the geometry of `parameters` leave too little memory.
+    pub fn find_thread_count(&self, parameters: &duet_protocol::Parameters) -> usize {
+        duet_control::memory::find_thread_count(parameters, self.resources.get_usable_bytes(), self.thread_count)
+    }
 }
 
 /// The limits that the machine sets for a process.

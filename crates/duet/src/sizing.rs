@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result};
 use duet_control::DiskReserve;
-use duet_control::memory::{MIB, compute_required_bytes, find_min_range_count};
+use duet_control::memory::{MIB, compute_required_bytes, compute_thread_bytes, find_min_range_count};
 use duet_dpf::{Catalog, ROW_BYTES, SERVING_ROW_BYTES, Width};
 use duet_ledger::{Policy, RetentionPolicy};
 use duet_model::{IndexShape, PublicIndex, Rule};
@@ -171,7 +171,8 @@ impl Inputs {
             range_count,
             coordinator_count: COORDINATOR_COUNT,
             coordinator_core_count: COORDINATOR_CORE_COUNT,
-            worker_memory_bytes: compute_required_bytes(parameters, rule, range_count),
+            worker_memory_bytes: compute_required_bytes(parameters, rule, range_count)
+                + compute_thread_bytes(self.worker_core_count as usize),
             worker_disk_bytes: worker_disk_bytes as u64,
             worker_bits_per_second: (8.0 * bytes_per_second / f64::from(worker_count)) as u64,
             phone_sent_bytes_per_session: session.from_phone as u64,

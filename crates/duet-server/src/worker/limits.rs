@@ -1,12 +1,19 @@
 //! Divides the memory and the descriptors that a worker has, or finds that they are too few.
 
+use std::sync::Arc;
+
 use anyhow::{Error, Result, anyhow, ensure};
-use duet_control::memory::{MIB, MemoryRequirement, compute_required_bytes, find_min_range_count, get_max_range_count};
+use duet_control::memory::{
+    BASE_BYTES, BYTES_PER_THREAD, MIB, MemoryRequirement, compute_spare_bytes, compute_thread_bytes,
+    get_max_range_count,
+};
 use duet_model::Rule;
 use duet_protocol::Parameters;
 use tokio::sync::watch;
 
-use crate::Resources;
+use super::compute::Compute;
+use super::view::View;
+use crate::{Resources, WorkerOptions};
 
 const MIN_BODY_BYTES: u64 = 64 * MIB;
 /// For each thread. About 1,400 uploads at 2,000,000 rows.
@@ -46,11 +53,17 @@ impl Limits {
         relayed_request_count: MAX_RELAYED_REQUESTS as usize,
     };
 
-    /// Gives phones at most half of the descriptors, and 3/4 of the memory beyond the minimum. That is the minimum for wide
-    /// rows if the worker has it, because the rule can change while it runs. Otherwise it is that of the largest range
-    /// that the primary could give the worker.
+    /// Gives phones at most half of the descriptors, and 3/4 of [`compute_phone_bytes`].
+    ///
+    /// `parameters` are the deployment's first. A later rule or geometry may need as little as [`BASE_BYTES`], so only
+    /// the primary refuses a worker that has more.
     fn derive(resources: &Resources, parameters: &Parameters, thread_count: usize) -> Result<Self> {
-        let spare_bytes = compute_spare_bytes(resources, parameters)?;
+        if resources.get_usable_bytes() < BASE_BYTES {
+            let requirement =
+                MemoryRequirement::new(parameters, parameters.learning.rule, get_max_range_count(parameters));
+            return Err(create_memory_error(resources, requirement));
+        }
+        let spare_bytes = compute_phone_bytes(resources, parameters, thread_count);
         let descriptor_count = resources.descriptor_count;
         ensure!(
             descriptor_count >= MIN_DESCRIPTORS,
@@ -100,27 +113,45 @@ impl LimitTracker {
     /// Returns the limits for the `parameters` of a grown catalog, if they differ from the current ones. A shortage gives the
     /// lowest, because only the primary knows the range that this worker must hold.
     pub(super) fn update_limits(&self, parameters: &Parameters) -> Option<Limits> {
-        let spare_bytes = compute_spare_bytes(&self.resources, parameters).unwrap_or(0);
+        let spare_bytes = compute_phone_bytes(&self.resources, parameters, self.thread_count);
         let limits = Limits::divide_resources(spare_bytes, self.resources.descriptor_count, self.thread_count);
         let is_changed = self.limits.send_if_modified(|current| std::mem::replace(current, limits) != limits);
         is_changed.then_some(limits).inspect(|limits| limits.log_values())
     }
 }
 
-/// Returns the memory beyond a worker's minimum, or an error if it could hold no range of the catalog.
-fn compute_spare_bytes(resources: &Resources, parameters: &Parameters) -> Result<u64> {
-    let (usable_bytes, rule) = (resources.get_usable_bytes(), parameters.learning.rule);
-    if let Some(spare_bytes) = usable_bytes.checked_sub(compute_required_bytes(parameters, Rule::AppSupplied, 1)) {
-        return Ok(spare_bytes);
+/// Returns the memory that remains beside `thread_count` threads under every rule that the worker could run, because the
+/// rule can change while requests hold their budgets.
+fn compute_phone_bytes(resources: &Resources, parameters: &Parameters, thread_count: usize) -> u64 {
+    let spare_bytes = [Rule::BuiltIn, Rule::Ranking, Rule::AppSupplied]
+        .into_iter()
+        .filter_map(|rule| compute_spare_bytes(parameters, rule, resources.get_usable_bytes()));
+    spare_bytes.min().unwrap_or(0).saturating_sub(compute_thread_bytes(thread_count))
+}
+
+/// Keeps the threads of `compute` within the memory that the open round's rule and geometry leave.
+pub(super) async fn update_thread_count(
+    view: Arc<View>,
+    compute: Arc<Compute>,
+    first_parameters: Parameters,
+    options: WorkerOptions,
+) -> Result<()> {
+    let mut changes = None;
+    loop {
+        changes = Some(view.wait_for_status(|status| Some(status.parameters) != changes).await.parameters);
+        let thread_count = options.find_thread_count(&first_parameters.apply_changes(changes));
+        if thread_count != compute.get_thread_count() {
+            compute.set_thread_count(thread_count)?;
+        }
+        if thread_count < options.thread_count {
+            tracing::warn!(
+                thread_count,
+                max_thread_count = options.thread_count,
+                memory_per_thread_mib = BYTES_PER_THREAD / MIB,
+                "the memory limit reduces the number of evaluation threads"
+            );
+        }
     }
-    let range_count = find_min_range_count(parameters, rule, usable_bytes).unwrap_or(get_max_range_count(parameters));
-    let requirement = MemoryRequirement::new(parameters, rule, range_count);
-    // A growth may have divided the first geometry into sections, which only the primary knows.
-    let mut divided = parameters.clone();
-    divided.set_default_sections();
-    let spare_bytes = usable_bytes.checked_sub(requirement.byte_count);
-    let spare_bytes = spare_bytes.or(find_min_range_count(&divided, rule, usable_bytes).map(|_| 0));
-    spare_bytes.ok_or_else(|| create_memory_error(resources, requirement))
 }
 
 /// Returns the error that names `requirement` and the lower limit of `resources`.
@@ -133,8 +164,9 @@ pub(super) fn create_memory_error(resources: &Resources, requirement: MemoryRequ
 #[cfg(test)]
 mod tests {
     use duet_control::aggregation::FURTHER_PASS_SLICE_COUNT;
-    use duet_control::memory::BASE_BYTES;
+    use duet_control::memory::{compute_required_bytes, find_min_range_count, find_thread_count};
     use duet_dpf::Width;
+    use rand::prelude::*;
 
     use super::*;
 
@@ -164,12 +196,33 @@ mod tests {
     fn a_worker_needs_the_memory_of_one_section_and_spares_what_its_largest_range_leaves() {
         let mut parameters = Parameters { catalog_rows: 8 << 20, ..create_parameters() };
         parameters.options.section_rows = Some(1 << 20);
-        let compute_spare_mib = |memory_mib| {
-            compute_spare_bytes(&create_resources(memory_mib * MIB, 1024), &parameters).map(|bytes| bytes / MIB)
-        };
+        let compute_spare_mib =
+            |memory_mib| compute_spare_bytes(&parameters, Rule::BuiltIn, memory_mib * MIB).map(|bytes| bytes / MIB);
         assert_eq!([999, 1498, 1499, 3051].map(|memory_mib| compute_spare_mib(memory_mib).unwrap()), [0, 499, 0, 552]);
-        let message = compute_spare_mib(998).unwrap_err().to_string();
+        assert_eq!(compute_spare_mib(998), None);
+        let message = Limits::derive(&create_resources(447 * MIB, 1024), &parameters, 1).unwrap_err().to_string();
         assert!(message.contains("at least 999 MiB of memory for catalog_rows=8388608 in 8 ranges"), "{message}");
+    }
+
+    #[test]
+    fn the_range_the_threads_and_the_phones_fit_under_every_rule() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..1000 {
+            let mut parameters = Parameters { catalog_rows: rng.random_range(1..30_000_000), ..create_parameters() };
+            parameters.set_default_sections();
+            let (memory_bytes, max_count) = (rng.random_range(BASE_BYTES..16 << 30), rng.random_range(1..=128));
+            let phone_bytes = compute_phone_bytes(&create_resources(memory_bytes, 1024), &parameters, max_count);
+            for rule in [Rule::BuiltIn, Rule::Ranking, Rule::AppSupplied] {
+                parameters.learning.rule = rule;
+                let Some(range_count) = find_min_range_count(&parameters, rule, memory_bytes) else { continue };
+                let thread_count = find_thread_count(&parameters, memory_bytes, max_count);
+                let used_bytes = compute_required_bytes(&parameters, rule, range_count)
+                    + compute_thread_bytes(thread_count)
+                    + phone_bytes;
+                let case = format!("memory_bytes={memory_bytes}, max_count={max_count}, {parameters:?}");
+                assert!(used_bytes <= memory_bytes && (max_count.min(4)..=max_count).contains(&thread_count), "{case}");
+            }
+        }
     }
 
     #[test]
@@ -180,15 +233,18 @@ mod tests {
     }
 
     #[test]
-    fn wide_rows_raise_the_minimum() {
+    fn the_first_rule_refuses_only_a_worker_that_no_later_rule_or_geometry_would_fit() {
         let mut parameters = create_parameters();
         parameters.learning.rule = Rule::AppSupplied;
-        let message = Limits::derive(&create_resources(REQUIRED_BYTES, 1024), &parameters, 1).unwrap_err().to_string();
+        assert!(Limits::derive(&create_resources(BASE_BYTES, 1024), &parameters, 1).is_ok());
+        let message = Limits::derive(&create_resources(BASE_BYTES - 1, 1024), &parameters, 1).unwrap_err().to_string();
         assert!(message.contains("at least 4263 MiB"), "{message}");
     }
 
     #[test]
     fn phones_get_no_memory_that_a_change_of_the_rule_would_need() {
+        let ranking_bytes = compute_required_bytes(&create_parameters(), Rule::Ranking, 1);
+        assert_eq!(derive_limits(ranking_bytes, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
         let wide_bytes = BASE_BYTES + ROWS as u64 * 2000;
         assert_eq!(derive_limits(wide_bytes, 20_000).unwrap(), derive_limits(REQUIRED_BYTES, 20_000).unwrap());
     }
@@ -234,9 +290,9 @@ mod tests {
     #[test]
     fn a_shortage_is_an_error_that_names_both_numbers() {
         assert!(derive_limits(REQUIRED_BYTES, MIN_DESCRIPTORS).is_ok());
-        let message = derive_limits(512 * MIB, 1024).unwrap_err().to_string();
+        let message = derive_limits(400 * MIB, 1024).unwrap_err().to_string();
         let required = format!("{} MiB", REQUIRED_BYTES.div_ceil(MIB));
-        assert!(message.contains(&required) && message.ends_with("the cgroup's limit is 512 MiB"), "{message}");
+        assert!(message.contains(&required) && message.ends_with("the cgroup's limit is 400 MiB"), "{message}");
         assert!(derive_limits(REQUIRED_BYTES, 255).unwrap_err().to_string().ends_with("is 255"));
     }
 }

@@ -69,7 +69,7 @@ pub use self::events::EventQueue;
 use self::health::SelfTest;
 use self::keyring::Keyring;
 use self::ledger_record::LedgerRecorder;
-use self::limits::{LimitTracker, Limits, create_memory_error};
+use self::limits::{LimitTracker, Limits, create_memory_error, update_thread_count};
 pub use self::memory_faults::{MemoryFault, MemoryFaults, MemoryRegion};
 use self::model_record::ModelRecorder;
 pub(crate) use self::network::Network;
@@ -96,7 +96,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     crate::ownership::bind_worker_directory(&data_directory, &deployment, party)?;
     let (rpc_listener, https_listener) = (bind_listener(listen)?, bind_listener(options.https_listen)?);
     let socket_address = find_socket_address(&address, listen, &deployment.get_profile(party).coordinators);
-    let info = WorkerInfo { address, socket_address, url: options.url, zone: options.zone };
+    let info = WorkerInfo { address, socket_address, url: options.url.clone(), zone: options.zone.clone() };
     let identity = Identity {
         is_url_configured: options.is_url_configured,
         shares_damaged_copies: options.shares_damaged_copies,
@@ -106,9 +106,11 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
     };
     monitor.register_traffic(tls.get_traffic());
     let client = Client::new(tls.clone(), source_address);
-    let max_cores = options.resources.cpu_quota_cores.unwrap_or(f64::INFINITY).min(options.thread_count as f64);
-    let meters = (StallMonitor::start()?, create_meter(max_cores));
-    let shared = Shared::new(identity, client, Compute::new(options.thread_count)?, meters, monitor);
+    let parameters = identity.deployment.get_parameters().clone();
+    let compute = Arc::new(Compute::new(options.find_thread_count(&parameters))?);
+    let (quota_cores, metered) = (options.resources.cpu_quota_cores.unwrap_or(f64::INFINITY), compute.clone());
+    let meters = (StallMonitor::start()?, create_meter(move || quota_cores.min(metered.get_thread_count() as f64)));
+    let shared = Shared::new(identity, client, compute.clone(), meters, monitor);
     let admission = Arc::new(AdmissionControl::new(*limits.borrow()));
     let shared = Shared { admission, limit_tracker: Some(limit_tracker.into()), ..shared };
     let disk = Box::new(FileSystemDisk::open(&data_directory, shared.identity.deployment.get_id())?);
@@ -122,6 +124,7 @@ pub async fn run_worker(node: NodeOptions, options: WorkerOptions, monitor: Moni
         rpc_router = rpc_router.merge(route(&shared.faults, count_flips));
     }
     loops.spawn(fail_on_memory_shortage(shared.view.clone(), options.resources));
+    loops.spawn(update_thread_count(shared.view.clone(), compute, parameters, options));
     // Its evaluators would keep the memory of the first geometry after a growth.
     drop(shared);
     let (https_router, wait_until_idle) = shutdown::refuse_after_stop(https_router, stop_signal);
@@ -246,11 +249,11 @@ impl Shared {
     fn new(
         identity: Identity,
         client: Client,
-        compute: Compute,
+        compute: impl Into<Arc<Compute>>,
         (stall_monitor, utilization_meter): (StallMonitor, UtilizationMeter),
         monitor: Monitor,
     ) -> Self {
-        let (identity, compute, backend) = (Arc::new(identity), Arc::new(compute), Backend::detect());
+        let (identity, compute, backend) = (Arc::new(identity), compute.into(), Backend::detect());
         tracing::info!(party = ?identity.party, address = identity.info.address, %backend, "starting a worker");
         let coordinators = identity.deployment.get_profile(identity.party).coordinators.clone();
         let primary = Arc::new(PrimaryClient::new(client.clone(), Side::Own, coordinators));

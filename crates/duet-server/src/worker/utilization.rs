@@ -19,8 +19,8 @@ struct Sample {
     percent: u8,
 }
 
-/// Returns the meter of this process, which may use at most `max_cores`.
-pub(super) fn create_meter(max_cores: f64) -> UtilizationMeter {
+/// Returns the meter of this process, which may use at most `get_max_cores()` cores.
+pub(super) fn create_meter(get_max_cores: impl Fn() -> f64 + Send + Sync + 'static) -> UtilizationMeter {
     let last = Mutex::new(Sample {
         system: System::new(),
         time: Instant::now(),
@@ -34,7 +34,7 @@ pub(super) fn create_meter(max_cores: f64) -> UtilizationMeter {
             let (time, process_time) = (Instant::now(), get_process_time());
             let used_cores = (process_time - last.process_time).div_duration_f64(time - last.time);
             let usages = last.system.cpus().iter().map(|cpu| (cpu.name(), cpu.cpu_usage()));
-            last.percent = compute_percent(used_cores, count_idle_cores(usages, read_affinity()), max_cores);
+            last.percent = compute_percent(used_cores, count_idle_cores(usages, read_affinity()), get_max_cores());
             (last.time, last.process_time) = (time, process_time);
         }
         last.percent

@@ -31,7 +31,8 @@ pub fn run(Arguments { node, initialize }: Arguments) -> Result<()> {
         println!("Initialized {}. Start the coordinator without --initialize.", node.identity.data_dir.display());
         return Ok(());
     }
-    node.run(Role::Coordinator, runtime::count_cores().min(MAX_THREAD_COUNT), async |operator, options, monitor| {
+    let count_threads = |_: &_| runtime::count_cores().min(MAX_THREAD_COUNT);
+    node.run(Role::Coordinator, count_threads, async |operator, options, monitor| {
         let secret = operator.load_secret(&options.deployment)?;
         let policy = operator.get_config().policy.build_policy();
         duet_server::run_coordinator(options, policy, secret, monitor).await

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use duet_config::{parse_endpoint_host, split_address};
-use duet_server::WorkerOptions;
+use duet_server::{NodeOptions, WorkerOptions};
 use duet_transport::{Role, choose_listen_address};
 
 use crate::node::{NodeArguments, measure_resources};
@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The failure domain. The copies of a file go to different zones where possible
     #[arg(long, env = "DUET_ZONE", value_name = "NAME")]
     zone: Option<String>,
-    /// The number of evaluation threads [default: one for each core]
+    /// The number of evaluation threads, as far as the memory allows [default: one for each core]
     #[arg(long, env = "DUET_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Act as on a machine with this much memory [default: the lowest of the machine's, the cgroup's and the process's limits]
@@ -81,8 +81,11 @@ pub fn run(
         shares_damaged_copies: share_damaged_copies,
         allows_memory_faults: allow_memory_faults,
     };
-    node.run(Role::Worker, thread_count.div_ceil(EVALUATION_THREADS_PER_IO_THREAD), async |_, options, monitor| {
-        duet_server::run_worker(options, worker_options, monitor).await
+    let count_io_threads = |options: &NodeOptions| {
+        worker_options.find_thread_count(options.deployment.get_parameters()).div_ceil(EVALUATION_THREADS_PER_IO_THREAD)
+    };
+    node.run(Role::Worker, count_io_threads, async |_, options, monitor| {
+        duet_server::run_worker(options, worker_options.clone(), monitor).await
     })
 }
 

@@ -70,15 +70,15 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    /// Runs `serve` on `thread_count` I/O threads, until it fails or SIGTERM or SIGINT arrives.
+    /// Runs `serve` on as many I/O threads as `count_threads` returns, until it fails or SIGTERM or SIGINT arrives.
     pub fn run(
         &self,
         role: Role,
-        thread_count: usize,
+        count_threads: impl FnOnce(&NodeOptions) -> usize,
         serve: impl AsyncFnOnce(&Operator, NodeOptions, Monitor) -> Result<()>,
     ) -> Result<()> {
         let log = self.log.install()?;
-        let result = self.run_server(role, thread_count, serve);
+        let result = self.run_server(role, count_threads, serve);
         match &result {
             Ok(()) => tracing::info!("stopped"),
             Err(error) => tracing::error!(error = format!("{error:#}"), "failed"),
@@ -97,12 +97,12 @@ impl NodeArguments {
     fn run_server(
         &self,
         role: Role,
-        thread_count: usize,
+        count_threads: impl FnOnce(&NodeOptions) -> usize,
         serve: impl AsyncFnOnce(&Operator, NodeOptions, Monitor) -> Result<()>,
     ) -> Result<()> {
         let operator = self.identity.config.open()?;
         let options = self.load_options(&operator, role)?;
-        let monitor = Monitor::default();
+        let (thread_count, monitor) = (count_threads(&options), Monitor::default());
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             party = get_party_name(options.party),

@@ -28,6 +28,7 @@ mod setup;
 mod standalone;
 mod status;
 mod support;
+mod thread_limits;
 mod tracks;
 mod train;
 mod upgraded_catalog;

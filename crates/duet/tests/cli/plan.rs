@@ -52,6 +52,15 @@ async fn the_default_plan_has_the_cores_for_the_check_of_every_row() {
 }
 
 #[tokio::test]
+async fn the_planned_memory_includes_a_thread_for_each_core() {
+    let compute_bytes = async |core_count: u32| {
+        let demand = format!("--listeners 100000 --rows 400000 --round-size 5000 --worker-cores {core_count}");
+        compute_plan(&demand).await["worker_memory_bytes"].as_f64().unwrap()
+    };
+    assert_eq!(compute_bytes(64).await - compute_bytes(4).await, f64::from(60 * (24 << 20)));
+}
+
+#[tokio::test]
 async fn the_printed_memory_is_never_below_the_required_one() {
     for row_count in [150_000, 400_000, 2_000_000, 3_000_000] {
         let demand = format!("--listeners 100000 --rows {row_count} --round-size 5000");

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use duet_control::WorkerRole;
+use parking_lot::RwLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -38,31 +39,39 @@ pub(crate) enum Priority {
 pub(crate) struct Compute {
     executor: Executor,
     gate: Arc<PublicationGate>,
-    pub(crate) thread_count: usize,
 }
 
 enum Executor {
-    Pools(Vec<ThreadPool>),
+    Pools(RwLock<Vec<Arc<ThreadPool>>>),
     /// Runs each job on its caller's thread, between two of these delays.
     Inline(fn() -> Duration),
 }
 
 impl Compute {
     pub(crate) fn new(thread_count: usize) -> Result<Self> {
-        let create_pool = |(name, niceness): (&'static str, i32)| {
-            ThreadPoolBuilder::new()
-                .num_threads(thread_count)
-                .thread_name(move |_| name.into())
-                .start_handler(move |_| lower_thread_priority(niceness))
-                .build()
-        };
-        let pools = POOLS.into_iter().map(create_pool).collect::<Result<_, _>>()?;
-        Ok(Self { executor: Executor::Pools(pools), gate: Arc::new(PublicationGate::new()), thread_count })
+        let executor = Executor::Pools(create_pools(thread_count)?.into());
+        Ok(Self { executor, gate: Arc::new(PublicationGate::new()) })
     }
 
     /// Returns the executor of a simulation, in which other tasks run during the delays before and after a job.
     pub(crate) fn create_inline(get_delay: fn() -> Duration) -> Self {
-        Self { executor: Executor::Inline(get_delay), gate: Arc::new(PublicationGate::new()), thread_count: 1 }
+        Self { executor: Executor::Inline(get_delay), gate: Arc::new(PublicationGate::new()) }
+    }
+
+    /// Returns the number of threads in each pool.
+    pub(crate) fn get_thread_count(&self) -> usize {
+        match &self.executor {
+            Executor::Pools(pools) => pools.read()[0].current_num_threads(),
+            Executor::Inline(_) => 1,
+        }
+    }
+
+    /// Replaces the pools. The previous threads exit once their queued jobs have run.
+    pub(crate) fn set_thread_count(&self, thread_count: usize) -> Result<()> {
+        if let Executor::Pools(pools) = &self.executor {
+            *pools.write() = create_pools(thread_count)?;
+        }
+        Ok(())
     }
 
     /// In an operator with roles a publication never waits for gaps, because each of its sums needs so many workers that one
@@ -78,7 +87,7 @@ impl Compute {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let pool = match &self.executor {
-            Executor::Pools(pools) => &pools[priority as usize],
+            Executor::Pools(pools) => pools.read()[priority as usize].clone(),
             Executor::Inline(get_delay) => {
                 sleep(get_delay()).await;
                 let output = job();
@@ -122,6 +131,17 @@ impl Compute {
     }
 }
 
+fn create_pools(thread_count: usize) -> Result<Vec<Arc<ThreadPool>>> {
+    let create_pool = |(name, niceness): (&'static str, i32)| {
+        let builder = ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(move |_| name.into())
+            .start_handler(move |_| lower_thread_priority(niceness));
+        Ok(Arc::new(builder.build()?))
+    };
+    POOLS.into_iter().map(create_pool).collect()
+}
+
 /// Only Linux has a niceness for each thread. A failure costs latency under load and nothing else.
 fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
@@ -132,6 +152,18 @@ fn lower_thread_priority(niceness: i32) {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn queued_jobs_finish_when_the_thread_count_changes() {
+        let (compute, (sender, receiver)) = (Compute::new(1).unwrap(), std::sync::mpsc::channel());
+        let blocked_job = compute.run(Priority::Check, move || receiver.recv().unwrap());
+        let queued_job = compute.run(Priority::Check, rayon::current_num_threads);
+        let resize_pools = async {
+            compute.set_thread_count(2).unwrap();
+            sender.send(compute.run(Priority::Check, rayon::current_num_threads).await).unwrap();
+        };
+        assert_eq!(tokio::join!(biased; blocked_job, queued_job, resize_pools), (2, 1, ()));
+    }
 
     #[tokio::test]
     async fn a_publication_job_has_the_priority_of_other_programs() {

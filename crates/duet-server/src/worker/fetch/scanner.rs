@@ -120,8 +120,8 @@ impl Fetcher {
     }
 
     pub(super) fn count_rows_per_thread(&self) -> u32 {
-        (self.view.get_range().get_rows(self.identity.deployment.get_geometry()).len() / self.compute.thread_count)
-            as u32
+        (self.view.get_range().get_rows(self.identity.deployment.get_geometry()).len()
+            / self.compute.get_thread_count()) as u32
     }
 
     /// Gathers the queued keys into batches, and starts their scans.
@@ -184,7 +184,7 @@ impl Fetcher {
         let memory = table.memory.clone().read_owned().await;
         let scan = move |fetcher: &Self| {
             let (rows, row_count) = (memory.rows(), memory.row_count());
-            let part_count = (row_count / MIN_SCAN_PART_ROWS).clamp(1, fetcher.compute.thread_count as u32);
+            let part_count = (row_count / MIN_SCAN_PART_ROWS).clamp(1, fetcher.compute.get_thread_count() as u32);
             let part_rows = row_count.div_ceil(part_count).next_multiple_of(FETCH_RANGE_ROWS);
             let scan_part = |index: u32| {
                 let start = rows.start + index * part_rows;

@@ -142,7 +142,7 @@ impl Table {
     /// Hashes the rows once all shards are stored. Each job has one part for each thread, so no sum waits long behind it.
     pub(super) async fn hash_rows(self: &Arc<Self>, compute: &Compute, flipped_bit: Option<u64>) {
         let rows = self.evaluator.get_range().rows();
-        let job_rows = FETCH_RANGE_ROWS * compute.thread_count as u32;
+        let job_rows = FETCH_RANGE_ROWS * compute.get_thread_count() as u32;
         for start in rows.clone().step_by(job_rows as usize) {
             let mut memory = self.memory.clone().write_owned().await;
             let hash =

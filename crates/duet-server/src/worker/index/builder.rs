@@ -273,7 +273,7 @@ impl IndexBuilder {
         };
         let start_time = Instant::now();
         let (gram, entries) = self.source.gather_entries(&copy).await?;
-        let (gather_ms, thread_count) = (start_time.elapsed().as_millis() as u64, self.compute.thread_count);
+        let (gather_ms, thread_count) = (start_time.elapsed().as_millis() as u64, self.compute.get_thread_count());
         let build = self
             .compute
             .run(Priority::Index, move || {

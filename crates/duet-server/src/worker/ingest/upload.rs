@@ -99,7 +99,7 @@ impl Ingest {
         let (window, row_count) = (&self.admission.upload_window, self.identity.deployment.get_geometry().row_count);
         loop {
             // The ranges evaluate a segment at the same time.
-            let thread_count = self.compute.thread_count as u32 * u32::from(self.view.get_range().count);
+            let thread_count = self.compute.get_thread_count() as u32 * u32::from(self.view.get_range().count);
             let rows_per_thread = row_count.div_ceil(thread_count);
             let upload_count =
                 (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);

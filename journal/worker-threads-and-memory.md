@@ -1,0 +1,20 @@
+# A worker's threads and memory
+
+The memory formula [had no term for threads](bugs/threads-exceeded-the-accepted-memory.md). At 1,000,000 rows under the ranking rule it gives 1,078 MiB. Saturated workers of 0.5.0 took:
+
+| Threads | 1 | 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|
+| Peak anonymous resident MiB | 765 | 1,060 | 1,032 | 1,123 | 1,305 | 1,345 | 1,550 to 2,032 |
+
+That is up to 19 MiB above the formula for each thread beyond four. The formula now counts 24.
+
+**The range comes first, then the threads, then the phones.** If threads were subtracted from the memory that a worker reports, one of the documented size would exit on a machine with many cores.
+Instead the worker replaces its pools whenever the open round's rule or geometry leaves room for another number of threads.
+
+**The phones' budgets fit every rule that the worker could run.** To resize them at a change of rule, every worker would have to restart its components and load its tables at the same time.
+
+**Costs.** A worker has fewer threads than cores if its memory is just above what some number of ranges needs, under the current rule or with wide rows. Phones can get smaller budgets than in 0.5.0.
+Neither effect on throughput was measured. No format changes.
+
+**Limits.** The I/O threads are counted once, from the first rule and geometry. The kernels keep their pooled buffers when a change of rule lowers the threads.
+With four threads and a sustained overload, a development build took 1,084 MiB of the 1,078.
