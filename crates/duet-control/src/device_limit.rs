@@ -52,8 +52,9 @@ impl CheckOutcome {
 pub struct DeviceLimiter {
     /// Every block after this height is counted.
     start_height: u64,
-    /// The round of the next batch to count, and that batch's index.
-    position: (Round, u32),
+    /// The round of the next batch to count, and the truncated segment hashes of its counted batches. An index would not
+    /// outlast an abandonment, which removes batches.
+    position: (Round, BTreeSet<u64>),
     /// The ledger's epoch at the last listing, or when the counts were last cleared for lack of one.
     listing_epoch: u64,
     counts: DeviceCounts,
@@ -68,7 +69,7 @@ impl DeviceLimiter {
         let round = chain.get_batches().keys().next().copied().unwrap_or(chain.get_open_round());
         Self {
             start_height: chain.get_height(),
-            position: (round, 0),
+            position: (round, BTreeSet::new()),
             listing_epoch: chain.get_epoch(),
             counts: DeviceCounts::default(),
             pending_checks: PendingChecks::default(),
@@ -84,12 +85,12 @@ impl DeviceLimiter {
     pub fn observe_ledger(&mut self, ledger: &Ledger) {
         let (chain, parameters) = (ledger.get_chain(), ledger.get_chain().get_parameters());
         if parameters.get_device_limits().is_none() {
-            (self.position, self.counts) = ((chain.get_open_round(), 0), DeviceCounts::default());
+            (self.position, self.counts) = ((chain.get_open_round(), BTreeSet::new()), DeviceCounts::default());
             return;
         }
         self.count_listings(chain);
         while self.position.0 < chain.get_open_round() {
-            self.position = (Round(self.position.0.0 + 1), 0);
+            self.position = (Round(self.position.0.0 + 1), BTreeSet::new());
             self.counts.start_round(self.position.0.0, parameters.learning.rounds_per_epoch);
             self.count_listings(chain);
         }
@@ -181,10 +182,13 @@ impl DeviceLimiter {
     }
 
     fn count_listings(&mut self, chain: &Chain) {
-        let (round, batch_index) = &mut self.position;
-        for batch in chain.get_batches().get(round).into_iter().flatten().skip(*batch_index as usize) {
+        let (round, counted_segments) = &mut self.position;
+        let latest_batches = chain.get_batches().get(round).into_iter().flatten().rev();
+        for batch in
+            latest_batches.take_while(|batch| counted_segments.insert(truncate_id(batch.segment.hash.truncate())))
+        {
             batch.uploads.iter().for_each(|(_, device)| self.counts.record_listing(truncate_id(device.0)));
-            (*batch_index, self.listing_epoch) = (*batch_index + 1, chain.get_epoch());
+            self.listing_epoch = chain.get_epoch();
         }
     }
 }

@@ -1,11 +1,15 @@
 //! The leader's primary defers a device at its limit, and the ledger still answers its retries.
 
 use duet_control::{CheckOutcome, DeviceLimiter, ScreenedUpload, Screening};
-use duet_ledger::{BlockBody, CheckedUpload, Command, Decline, EPOCHS_PER_HOUR, OPEN_EPOCH_COUNT, Policy, Verdict};
+use duet_ledger::{
+    Abandonment, BlobId, BlockBody, CheckedUpload, Command, CosignedChange, Decline, EPOCHS_PER_HOUR, LostFiles,
+    OPEN_EPOCH_COUNT, Policy, Verdict,
+};
 use duet_model::Rule;
 use duet_protocol::{DeviceId, Parameters, Round};
 
 use crate::fixture::{Keys, LedgerPair, create_upload};
+use crate::losses::commit_change;
 
 const ROUND_SIZE: u32 = 3;
 const ROUNDS_PER_EPOCH: u32 = 8;
@@ -205,4 +209,19 @@ fn uploads_that_the_helper_does_not_check_use_up_no_permit() {
         assert_eq!(leader.screen_upload(&upload), Screening::Check);
         leader.limiter.cancel_check(&ScreenedUpload { id, device, base_version });
     }
+}
+
+#[test]
+fn an_upload_counts_after_an_abandonment_has_shortened_its_round() {
+    let mut leader = Leader::new(Rule::BuiltIn);
+    leader.list_in_rounds(3);
+    leader.submit_uploads(&[create_upload(100, 3)], CheckOutcome::Valid);
+    let segment = BlobId::Segment(leader.pair.get_chain().get_batches()[&Round(3)][0].segment);
+    leader.submit_uploads(&[create_upload(101, 3)], CheckOutcome::Valid);
+    let abandonment = Abandonment::Files { files: LostFiles::new([segment], []), replacement: Default::default() };
+    commit_change(&mut leader.pair, CosignedChange::Abandon(abandonment.into()));
+    leader.observe_ledger();
+    assert_eq!(leader.submit_new_upload(CheckOutcome::Valid), Verdict::Included(Round(3)));
+    leader.complete_round();
+    assert_eq!(leader.submit_new_upload(CheckOutcome::Valid), DEFERRED);
 }
