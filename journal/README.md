@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The phone's connection](phone-transport.md)
 - [A phone knows which uploads are its own](phone-history.md)
 - [The operators tell a phone that it has lost its history](lost-history.md)
+- [A table of listings knows which rounds it covers](durable-listings.md)
 
 ## Methods of testing
 

@@ -28,6 +28,8 @@ the helper's token. The leader asks the helper only if its own table says so, wh
 | A B-tree on disk | A random page for each upload, at least 3 MB/s, on the disk whose syncs delay every ack |
 | **In each coordinator's memory, with a log** | 1.2 GB of memory (measured), and 15 KB/s of appends without a sync |
 
+[A later design](durable-listings.md) replaces the next two paragraphs.
+
 The log needs no sync, because the Raft log is replayed and the other coordinators have the same records. A coordinator merges their tables at its start and after a snapshot. Nothing copies a table between the operators, because the two must be
 independent evidence.
 

@@ -68,3 +68,36 @@ impl<S: StateMachine> Application for RwLock<S> {
         self.write().restore_snapshot(snapshot)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct FailingSync;
+
+    impl StateMachine for FailingSync {
+        type Command = ();
+        type Output = ();
+        type Snapshot = u8;
+
+        fn apply(&mut self, (): ()) -> anyhow::Result<()> {
+            Ok(())
+        }
+        fn take_snapshot(&self) -> u8 {
+            1
+        }
+        fn prepare_compaction(&self) -> SyncTask {
+            Box::new(|| anyhow::bail!("the disk is full"))
+        }
+        fn restore_snapshot(&mut self, _: u8) -> anyhow::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn no_snapshot_is_written_unless_the_application_has_synced() {
+        let mut buffer = Vec::new();
+        let error = RwLock::new(FailingSync).take_snapshot()(&mut buffer).unwrap_err();
+        assert_eq!((error.to_string().as_str(), buffer.len()), ("the disk is full", 0));
+    }
+}

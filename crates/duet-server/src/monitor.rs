@@ -42,7 +42,7 @@ impl Monitor {
         text
     }
 
-    /// Returns whether a coordinator knows its primary, or a worker can serve requests.
+    /// Returns whether a coordinator knows its primary and has all listings, or a worker can serve requests.
     pub fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Relaxed)
     }

@@ -24,6 +24,7 @@ mod endpoint;
 mod faults;
 mod faulty_workers;
 mod hung_disks;
+mod listings;
 mod mtu;
 mod network;
 mod node;
@@ -75,6 +76,7 @@ const EXPECTED_OCCURRENCES: &[(&str, u64)] = &[
     ("OutOfRange answer", 100),
     ("DeviceLimit answer", 100),
     ("copied the device counts", 400),
+    ("copied lost listings from the other operator", 400),
     ("Malformed answer", 24),
     ("DeviceBusy answer", 24),
     ("ListsDeleted answer", 400),

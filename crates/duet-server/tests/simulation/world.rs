@@ -95,7 +95,9 @@ impl World {
                 inspection_time = now + INSPECTION_INTERVAL;
                 self.inspect_nodes();
                 if now >= self.faults.end_time {
-                    let Some(work) = self.find_outstanding_work() else { break };
+                    let Some(work) = self.find_outstanding_work().or_else(|| self.find_unready_coordinator()) else {
+                        break;
+                    };
                     assert!(now < self.faults.end_time + RECOVERY_TIMEOUT, "recovery: {work}");
                 }
             }
@@ -215,6 +217,7 @@ impl World {
                 self.rejoining.remove(&id);
             }
         }
+        self.check_listings();
         let is_healthy = self.has_enough_healthy_nodes();
         let checkers = &mut *self.checkers.lock();
         if !is_healthy {
@@ -225,6 +228,19 @@ impl World {
             let Some(fault) = node.conditions.memory_fault else { continue };
             checkers.cordons.observe_flips(*id, fault, node.memory_faults.count_flips(), checkers.chain.open_round);
         }
+    }
+
+    /// A run that loses data has no record of the listed uploads.
+    pub fn check_listings(&self) {
+        let checkers = self.checkers.lock();
+        for (id, node) in self.nodes.iter().filter(|_| checkers.losses.is_none()) {
+            node.get_coordinator().inspect(|coordinator| checkers.listings.check_coordinator(*id, coordinator));
+        }
+    }
+
+    fn find_unready_coordinator(&self) -> Option<String> {
+        let is_unready = |node: &&Node| node.get_coordinator().is_some_and(|coordinator| !coordinator.is_ready());
+        self.nodes.values().find(is_unready).map(|node| format!("{:?} is not ready", node.id))
     }
 
     fn check_cordons(&self) {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use super::record::{RECORD_BYTES, Record};
+use super::record::{RECORD_BYTES, Record, V1_RECORD_BYTES};
 use super::table::{ALL_ROUNDS, ListingTable, PAGE_RECORD_COUNT, TableBuilder};
 use crate::api::ListingCoverage;
 
@@ -30,7 +30,9 @@ pub(super) struct ListingFile {
 impl ListingFile {
     /// Returns the file in `directory` and its table, which is empty if there is no file yet.
     pub(super) fn open(directory: &Path) -> io::Result<(Self, ListingTable)> {
-        let (path, mut builder) = (directory.join(FILE_NAME), TableBuilder::new());
+        let (path, v1_path) = (directory.join(FILE_NAME), directory.join(V1_FILE_NAME));
+        let get_size = |path: &Path| path.metadata().map_or(0, |metadata| metadata.len() as usize);
+        let mut builder = TableBuilder::new(get_size(&path) / RECORD_BYTES + get_size(&v1_path) / V1_RECORD_BYTES);
         let (mut coverage, mut damaged_count) = (ListingCoverage::Unknown, 0_u64);
         let mut add_record = |record| match record {
             Some(Record::Entry(entry)) => builder.add_entry(entry),
@@ -39,8 +41,7 @@ impl ListingFile {
             None => damaged_count += 1,
         };
         let record_count = read_records(&path, |bytes| add_record(Record::decode(bytes)))?;
-        let v1_record_count =
-            read_records(&directory.join(V1_FILE_NAME), |bytes| add_record(Record::decode_v1(bytes)))?;
+        let v1_record_count = read_records(&v1_path, |bytes| add_record(Record::decode_v1(bytes)))?;
         if damaged_count > 0 {
             tracing::warn!(directory = %directory.display(), damaged_count, "skipped damaged listing records");
         }

@@ -9,6 +9,8 @@ mod observer;
 mod record;
 mod repair;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::path::PathBuf;

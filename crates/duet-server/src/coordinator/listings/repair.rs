@@ -1,7 +1,8 @@
 //! Completes a table that has a gap: from another coordinator, or else from the other operator.
 //!
-//! Only a primary asks the other operator, and only a primary continues without listings that neither has. Its followers then
-//! copy its table. An operator that supplies listings could invent some, so it is asked only for rounds that are lost here.
+//! Only a primary asks the other operator, and its followers then copy its table. An operator that supplies listings could
+//! invent some, so it is asked only for the rounds that are missing here. The primary continues without listings only once
+//! every coordinator of both operators has answered that it lacks them.
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use duet_consensus::spawn_blocking;
 use duet_control::TIMING;
 use duet_ledger::Chain;
@@ -28,9 +29,10 @@ use crate::coordinator::term::PrimaryState;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait after a failed copy.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const FAILURES_PER_WARNING: usize = 20;
 /// A page has 0.9 MB.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a primary with a gap, for which sessions wait, waits for a coordinator that does not answer.
+/// How long a primary waits for a coordinator that does not answer, before it asks the other operator.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for one that loads its table, whose disk may hang.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
@@ -42,6 +44,8 @@ struct RepairState {
     search_time: Option<Instant>,
     /// The coordinators whose tables have been merged since then.
     merged_addresses: Vec<String>,
+    /// Selects another source after each failure.
+    failure_count: usize,
 }
 
 impl Coordinator {
@@ -64,7 +68,10 @@ impl Coordinator {
             match gap {
                 Some((coverage, gap)) => {
                     if let Err(error) = self.fill_gap(coverage, gap, &mut state).await {
-                        tracing::warn!(error = format!("{error:#}"), "cannot complete the listings");
+                        if state.failure_count.is_multiple_of(FAILURES_PER_WARNING) {
+                            tracing::warn!(error = format!("{error:#}"), "cannot complete the listings");
+                        }
+                        state.failure_count += 1;
                         sleep(RETRY_DELAY).await;
                     }
                 }
@@ -86,8 +93,9 @@ impl Coordinator {
         let replies = join_all(addresses.iter().map(String::as_str).map(get_coverage)).await;
         let sources =
             replies.iter().zip(&addresses).filter_map(|(reply, address)| Some(((*reply.as_ref().ok()?)?, address)));
-        if let Some((source_coverage @ ListingCoverage::Before(end), address)) = sources.clone().max()
-            && source_coverage > coverage
+        let better_sources = Vec::from_iter(sources.clone().filter(|(source_coverage, _)| *source_coverage > coverage));
+        if let Some(&(source_coverage @ ListingCoverage::Before(end), address)) =
+            better_sources.get(state.failure_count % better_sources.len().max(1))
         {
             self.copy_own_listings(address, gap.start, source_coverage).await?;
             tracing::info!(source = address, "copied the listings");
@@ -113,8 +121,11 @@ impl Coordinator {
                 state.merged_addresses.push(address.clone());
             }
         }
-        if self.lacks_listings(&gap).await? {
-            self.copy_peer_listings(&gap).await?;
+        let (listings, expected_count) =
+            (self.listings.clone(), self.read_chain(|chain| self.listings.count_expected_uploads(chain, &gap)));
+        if !gap.is_empty() && spawn_blocking(move || listings.lacks_uploads(expected_count)).await?? {
+            let silent_address = addresses.iter().find(|address| !state.merged_addresses.contains(address));
+            self.copy_peer_listings(&gap, silent_address).await?;
         }
         *state = RepairState::default();
         self.listings.commit_coverage(gap.end).await
@@ -134,11 +145,21 @@ impl Coordinator {
         self.listings.merge_pages(&rounds, read_page).await.map(drop)
     }
 
-    async fn copy_peer_listings(&self, gap: &Range<Round>) -> Result<()> {
-        self.listings.needs_peer.store(true, Ordering::Relaxed);
+    /// Merges the other operator's listings in `gap`. They must cover it while a coordinator at `silent_address` may do so.
+    async fn copy_peer_listings(&self, gap: &Range<Round>, silent_address: Option<&String>) -> Result<()> {
+        self.listings.needs_peer.store(silent_address.is_none(), Ordering::Relaxed);
         let read_page = |start_bucket| {
             let request = ReadPeerListingPage { rounds: gap.clone(), start_bucket };
-            async move { Ok(self.peer.call_with_retry(request, PAGE_TIMEOUT).await?) }
+            async move {
+                let result = self.peer.call_with_retry(request, PAGE_TIMEOUT).await;
+                let is_covered = result.as_ref().is_ok_and(|page| page.coverage >= ListingCoverage::Before(gap.end));
+                if let Some(address) = silent_address.filter(|_| !is_covered) {
+                    bail!(
+                        "only the coordinator at {address} may have them: start it, with an empty directory if its disk is lost"
+                    );
+                }
+                result.context("the other operator cannot supply them")
+            }
         };
         let (start_round, end_round) = (gap.start.0, gap.end.0);
         if self.listings.merge_pages(gap, read_page).await? >= ListingCoverage::Before(gap.end) {
@@ -148,30 +169,36 @@ impl Coordinator {
         }
         Ok(())
     }
-
-    /// Returns whether listings in `gap` are lost. The tables of release 0.5.0 state no coverage, so their gap is real only if
-    /// they count fewer uploads than the ledger does.
-    async fn lacks_listings(&self, gap: &Range<Round>) -> Result<bool> {
-        let legacy_rounds = self.listings.observer.lock().get_legacy_rounds();
-        if gap.is_empty() || gap.end > legacy_rounds.end {
-            return Ok(!gap.is_empty());
-        }
-        let expected_count = self.read_chain(|chain| count_listed_uploads(chain, legacy_rounds.start));
-        let listings = self.listings.clone();
-        spawn_blocking(move || Ok(listings.lock_table()?.0.count_uploads() < expected_count)).await?
-    }
 }
 
 impl PrimaryState {
     async fn handle_read_peer_listing_page(self: Arc<Self>, request: ReadPeerListingPage) -> Result<ListingPage> {
         let listings = &self.coordinator.listings;
         let (table, gap) = listings.lock_table()?;
-        ensure!(gap.is_none() || listings.needs_peer.load(Ordering::Relaxed), "it is still copying its own listings");
+        let has_rounds = gap.is_none() || table.get_coverage() >= ListingCoverage::Before(request.rounds.end);
+        ensure!(has_rounds || listings.needs_peer.load(Ordering::Relaxed), "it is waiting for its own coordinators");
         Ok(table.read_page(&request.rounds, request.start_bucket))
     }
 }
 
 impl Listings {
+    /// Returns a lower bound on the uploads that a complete table counts, if `gap` precedes the upgrade from release 0.5.0.
+    /// That release's tables state no coverage, so such a gap is real only if the table counts fewer.
+    pub(super) fn count_expected_uploads(&self, chain: &Chain, gap: &Range<Round>) -> Option<u64> {
+        let legacy_rounds = self.observer.lock().get_legacy_rounds();
+        let versions = legacy_rounds.start.get_output_version().0..chain.get_next_version().0;
+        let records = versions.filter_map(|version| chain.get_version(Version(version)));
+        let published_counts = records.map(|signed| u64::from(signed.record.list.upload_count));
+        let unpublished_counts = chain.get_batches().values().flatten().map(|batch| batch.uploads.len() as u64);
+        (gap.end <= legacy_rounds.end).then(|| published_counts.chain(unpublished_counts).sum())
+    }
+
+    /// Returns whether the gap is real, given the result of [`Self::count_expected_uploads`]. It blocks.
+    pub(super) fn lacks_uploads(&self, expected_count: Option<u64>) -> Result<bool> {
+        let (table, _) = self.lock_table()?;
+        Ok(expected_count.is_none_or(|expected_count| table.count_uploads() < expected_count))
+    }
+
     /// Merges and syncs every page of a table's listings in `rounds`. Returns the lowest coverage that a page states.
     async fn merge_pages<F: Future<Output = Result<ListingPage>>>(
         self: &Arc<Self>,
@@ -205,12 +232,4 @@ impl Listings {
         })
         .await?
     }
-}
-
-/// Returns the number of uploads from `first_round` on in the retained records and the unpublished rounds of `chain`.
-fn count_listed_uploads(chain: &Chain, first_round: Round) -> u64 {
-    let versions = first_round.get_output_version().0..chain.get_next_version().0;
-    let records = versions.filter_map(|version| chain.get_version(Version(version)));
-    let unpublished_counts = chain.get_batches().values().flatten().map(|batch| batch.uploads.len() as u64);
-    records.map(|signed| u64::from(signed.record.list.upload_count)).chain(unpublished_counts).sum()
 }

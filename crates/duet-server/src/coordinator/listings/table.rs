@@ -28,8 +28,10 @@ pub(super) struct ListingTable {
 pub(super) struct TableBuilder(Vec<Vec<Entry>>);
 
 impl TableBuilder {
-    pub(super) fn new() -> Self {
-        Self(vec![Vec::new(); BUCKET_COUNT])
+    /// With `max_entry_count` few buckets need to grow, which would fragment the heap.
+    pub(super) fn new(max_entry_count: usize) -> Self {
+        let mean_count = max_entry_count / BUCKET_COUNT;
+        Self((0..BUCKET_COUNT).map(|_| Vec::with_capacity(mean_count + 2 * mean_count.isqrt())).collect())
     }
 
     pub(super) fn add_entry(&mut self, entry: Entry) {
@@ -43,7 +45,7 @@ impl TableBuilder {
         for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
             bucket.sort_unstable_by_key(|entry| entry.key);
             bucket.dedup_by(|removed, kept| (removed.key == kept.key).then(|| *kept = kept.merge(*removed)).is_some());
-            bucket.shrink_to_fit();
+            bucket.shrink_to(bucket.len() + bucket.len() / 8);
         }
         let device_count = buckets.iter().map(Vec::len).sum();
         ListingTable { buckets, device_count, coverage, unsaved_records: Vec::new() }
@@ -156,7 +158,7 @@ mod tests {
     use super::*;
 
     fn create_table() -> ListingTable {
-        TableBuilder::new().build_table(ListingCoverage::Unknown)
+        TableBuilder::new(0).build_table(ListingCoverage::Unknown)
     }
 
     #[test]

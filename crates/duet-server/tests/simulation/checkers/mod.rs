@@ -9,6 +9,7 @@ mod chain;
 mod changes;
 mod cordons;
 mod indexes;
+mod listings;
 mod losses;
 mod models;
 mod progress;
@@ -58,6 +59,7 @@ pub struct Checkers {
     /// Set in a run that loses data.
     pub losses: Option<losses::LossChecker>,
     pub indexes: indexes::IndexChecker,
+    pub listings: listings::ListingChecker,
     pub models: models::ModelChecker,
     pub progress: progress::ProgressChecker,
     pub storage: storage::StorageChecker,
@@ -84,6 +86,7 @@ impl Checkers {
             cordons: cordons::CordonChecker::new(topology.clone()),
             losses: None,
             indexes: indexes::IndexChecker::default(),
+            listings: listings::ListingChecker::default(),
             models: models::ModelChecker::new(topology.clone()),
             progress: progress::ProgressChecker::default(),
             storage: storage::StorageChecker::new(topology.clone()),
@@ -152,6 +155,7 @@ impl Checkers {
         let open_round = self.chain.open_round;
         let Some(batches) = self.chain.observe_chain(chain, commit_time, &self.uploads) else { return };
         for &(round, ref batch) in &batches {
+            self.listings.observe_batch(round, batch.clone());
             self.storage.observe_batch(round, BlobId::Segment(batch.segment));
             batch.uploads.iter().for_each(|(id, _)| self.answers.observe_inclusion(*id, round));
         }
