@@ -109,6 +109,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Privacy
 
 - [Limiting what the sums reveal](sum-leakage.md)
+- [Which rounds take libraries](library-rounds.md)
 - [What the ranking rule's cover costs, and what it does not hide](ranking-cover.md)
 - [The differential-privacy mode](differential-privacy.md)
 - [The ranking rule in the differential-privacy mode](ranking-under-operator-noise.md)

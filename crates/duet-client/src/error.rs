@@ -100,6 +100,15 @@ impl Error {
         }
     }
 
+    /// Returns the phase in which the phone should train again, if the open round has refused the class of its upload.
+    pub fn get_library_phase(&self) -> Option<duet_model::LibraryPhase> {
+        match self.get_code()? {
+            ErrorCode::LibraryRefused => Some(duet_model::LibraryPhase::Closed),
+            ErrorCode::LibraryRequired => Some(duet_model::LibraryPhase::Required),
+            _ => None,
+        }
+    }
+
     /// Returns whether the call may succeed after [`Phone::set_token`](crate::Phone::set_token).
     pub fn requires_new_token(&self) -> bool {
         matches!(self, Self::MissingToken)
@@ -110,6 +119,7 @@ impl Error {
     pub fn ends_upload(&self) -> bool {
         self.get_outcome() == Outcome::Rejected
             || matches!(self, Self::UnknownOutcome(_))
+            || self.get_library_phase().is_some()
             || matches!(self.get_code(), Some(ErrorCode::ListsDeleted | ErrorCode::KeyExpired))
     }
 

@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::UploadClass;
 use duet_protocol::{
     BlockHeader, CosignedHeader, DeviceId, Digest, Domain, InclusionProof, Request, Round, Signable, Signed, UploadId,
     UploadTree, Version, hash_value,
@@ -21,7 +22,7 @@ pub const MAX_SEGMENT_UPLOADS: usize = u64::BITS as usize;
 pub type CheckShare = [u8; 8];
 
 /// What a helper worker established about one upload.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CheckedUpload {
     /// The upload.
     pub id: UploadId,
@@ -31,13 +32,17 @@ pub struct CheckedUpload {
     pub base_version: Version,
     /// The helper's output of the sparsity check.
     pub helper_share: CheckShare,
+    /// What the upload declares. It has no effect before [`Rules::V5`].
+    pub class: UploadClass,
 }
 
 impl CheckedUpload {
     /// Returns whether this names `request` and its `device`. The ledger counts the devices in the helper's receipts, so
     /// the leader submits no receipt that differs from what its own issuer certified.
     pub fn describes_request(&self, request: &Request, device: DeviceId) -> bool {
-        (self.id, self.device, self.base_version) == (request.get_upload_id(), device, request.get_header().version)
+        let header = request.get_header();
+        (self.id, self.device, self.base_version, self.class)
+            == (request.get_upload_id(), device, header.version, header.class)
     }
 }
 
@@ -47,7 +52,32 @@ pub struct Receipt {
     /// The stored segment.
     pub segment: SegmentId,
     /// One element for each upload in the segment, or `None` where the helper could not open or authorize it.
+    #[borsh(serialize_with = "write_uploads", deserialize_with = "read_uploads")]
     pub uploads: Vec<Option<CheckedUpload>>,
+}
+
+/// The tag of each `Some` is 1 plus the upload's class, so receipts from before the classes keep their signatures.
+fn write_uploads<W: Write>(uploads: &[Option<CheckedUpload>], writer: &mut W) -> io::Result<()> {
+    u32::try_from(uploads.len()).map_err(io::Error::other)?.serialize(writer)?;
+    uploads.iter().try_for_each(|upload| match upload {
+        Some(CheckedUpload { id, device, base_version, helper_share, class }) => {
+            (1 + *class as u8, id, device, base_version, helper_share).serialize(writer)
+        }
+        None => 0_u8.serialize(writer),
+    })
+}
+
+fn read_uploads<R: Read>(reader: &mut R) -> io::Result<Vec<Option<CheckedUpload>>> {
+    let upload_count = u32::deserialize_reader(reader)?;
+    let read_upload = |_| {
+        let Some(discriminant) = u8::deserialize_reader(reader)?.checked_sub(1) else { return Ok(None) };
+        let class = UploadClass::from_discriminant(discriminant).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("an upload has the unknown class={discriminant}"))
+        })?;
+        let (id, device, base_version, helper_share) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Some(CheckedUpload { id, device, base_version, helper_share, class }))
+    };
+    (0..upload_count).map(read_upload).collect()
 }
 
 impl Signable for Receipt {
@@ -183,6 +213,8 @@ pub enum Verdict {
         /// The first round that need not be searched.
         end: Round,
     },
+    /// The upload may hold an undeclared library. It is in no round and can never enter one.
+    LateLibrary,
 }
 
 /// Why the ledger declined an upload.
@@ -200,6 +232,12 @@ pub enum Decline {
     DeviceLimit,
     /// The device has another upload in a sealed round, whose publication expires this one.
     DeviceSealed,
+    /// The upload has a library, and the open round takes none.
+    LibraryRefused,
+    /// The open round lacks libraries, and the device should send one in place of this upload.
+    LibraryRequired,
+    /// The open round takes no other upload until it has more libraries.
+    AwaitsLibraries,
 }
 
 /// What the worker that made a submission needs to answer its phones.

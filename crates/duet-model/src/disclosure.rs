@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 use crate::mark::awaits_reversal;
 use crate::participation::{Role, RowHistory};
 use crate::row::{ACTIVITY_LANE, COUNT_LANE, MAX_RATER_COUNT, count_local_raters};
-use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings};
+use crate::{ConfirmedRate, Mark, Participation, Row, SessionInput, Settings, UploadClass};
 
 /// The lowest rate at which a row is frequent, if every round has the same devices.
 pub(crate) const BASE_RATE: f32 = 2.0;
@@ -70,7 +70,7 @@ pub(crate) fn choose_disclosures(
     settings: &Settings,
     participation: &Participation,
     input: &SessionInput,
-    is_sampled: bool,
+    (class, is_sampled): (UploadClass, bool),
     rng: &mut impl Rng,
 ) -> Vec<(Option<Disclosure>, RowHistory)> {
     let SessionInput { version, ratings, rated_rows, .. } = *input;
@@ -115,8 +115,7 @@ pub(crate) fn choose_disclosures(
         };
         choices.push((disclosure, history));
     }
-    // In the first epoch every phone is new. Later the lists show which few phones are, so they get no larger budget.
-    let chosen_indices = if session == 0 && input.is_first_epoch(settings) {
+    let chosen_indices = if class.is_library() {
         choose_bootstrap_rows(rare_indices, version, rated_rows, rng).into_iter().chain(cover_index).collect()
     } else {
         // A single row cannot be grouped with another row of its round.

@@ -36,6 +36,7 @@ mod settings;
 mod settings_encoding;
 mod status;
 mod training;
+mod upload_class;
 
 pub use conversion::RuleConversion;
 pub use cover::select_cover_rows;
@@ -69,3 +70,4 @@ pub use settings::{
 };
 pub use status::{RowAssignment, TrackStatus};
 pub use training::{select_rows, train};
+pub use upload_class::{LibraryPhase, UploadClass};

@@ -2,20 +2,34 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Rule, Settings};
+use crate::{Rule, Settings, UploadClass};
+
+/// Precedes a [`LibraryHistory`] in the encoding of a [`Participation`]. No `Option`, such as the `rule` after it, starts with this.
+const LIBRARY_TAG: u8 = 2;
 
 /// A phone's durable training state. It names rated rows, so it has no `Debug` output.
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Participation {
     pub(crate) histories: BTreeMap<u32, RowHistory>,
     /// Number of sealed uploads.
     pub(crate) session_count: u32,
     min_version: u64,
+    /// It is `None` before the first session, after lost sessions, and in a state from release 0.5.0 or earlier.
+    library: Option<LibraryHistory>,
     /// The rule of the last session, if it is known.
     pub(crate) rule: Option<Rule>,
+}
+
+/// What has become of the phone's one library.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+enum LibraryHistory {
+    Deferred,
+    /// It is in the upload that gave this session count.
+    Sent(u32),
 }
 
 /// The change to a [`Participation`] that takes effect when an upload is sealed.
@@ -26,6 +40,9 @@ pub struct PendingUpdate {
     pub(crate) session_count: u32,
     /// The rule that computed the update, if it is known.
     pub(crate) rule: Option<Rule>,
+    /// It is needed only until the upload is sealed, and is `None` for an update that no built-in rule has computed.
+    #[borsh(skip)]
+    pub(crate) class: Option<UploadClass>,
 }
 
 /// What [`Participation::undo_update`] needs to forget one recorded update. It names rated rows, so it has no `Debug` output.
@@ -90,7 +107,39 @@ impl RowHistory {
     pub const NO_VERSION: u64 = u64::MAX;
 }
 
+impl PendingUpdate {
+    /// Returns what the upload must declare.
+    pub fn get_class(&self) -> UploadClass {
+        self.class.unwrap_or(UploadClass::Ordinary)
+    }
+}
+
+impl BorshSerialize for Participation {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { histories, session_count, min_version, library, rule } = self;
+        (histories, session_count, min_version).serialize(writer)?;
+        library.iter().try_for_each(|library| (LIBRARY_TAG, library).serialize(writer))?;
+        rule.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Participation {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (histories, session_count, min_version, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (library, rule) = match tag {
+            LIBRARY_TAG => (Some(LibraryHistory::deserialize_reader(reader)?), Option::deserialize_reader(reader)?),
+            option_tag => (None, Option::deserialize_reader(&mut [option_tag].chain(reader))?),
+        };
+        Ok(Self { histories, session_count, min_version, library, rule })
+    }
+}
+
 impl Participation {
+    /// Returns whether the phone has had sessions, and has yet to send its library.
+    pub(crate) fn has_deferred_library(&self) -> bool {
+        self.library == Some(LibraryHistory::Deferred)
+    }
+
     /// Returns the first version that includes the subject's last known upload. The phone fetches at least
     /// this version before it trains again.
     pub fn get_min_version(&self) -> u64 {
@@ -113,6 +162,13 @@ impl Participation {
             self.histories.get(&row_index).map_or(Role::Uncounted, |previous| previous.role)
         });
         self.histories.extend(pending.histories.iter().copied());
+        match pending.get_class() {
+            class if class.is_deferral() => self.library = Some(LibraryHistory::Deferred),
+            class if class.is_library() && (self.session_count == 0 || self.has_deferred_library()) => {
+                self.library = Some(LibraryHistory::Sent(pending.session_count));
+            }
+            _ => {}
+        }
         (self.session_count, self.rule) = (pending.session_count, pending.rule.or(self.rule));
         Some(undo)
     }
@@ -129,6 +185,9 @@ impl Participation {
                 Role::Cover => drop(entry.remove()),
                 _ => entry.get_mut().role = previous,
             }
+        }
+        if self.library == Some(LibraryHistory::Sent(undo.session_count)) {
+            self.library = Some(LibraryHistory::Deferred);
         }
         match &settings.noise {
             // The sessions beyond the budget have sent no row.
@@ -150,6 +209,7 @@ impl Participation {
         let is_unsent = |index: &&u32| self.histories.get(index).is_none_or(|history| history.role == Role::Uncounted);
         let unsent_count = rated_row_indices.iter().filter(is_unsent).count() as u32;
         self.session_count = self.session_count.saturating_add(1).max(min_session_count);
+        self.library = None;
         let unknown = RowHistory { first_session: 0, version: RowHistory::NO_VERSION, activity: 0, role: Role::Rater };
         for &row_index in rated_row_indices {
             self.histories.entry(row_index).or_insert(unknown).role = Role::Rater;
@@ -204,7 +264,8 @@ impl LegacyPendingUpdate {
     /// Later versions had, and kept no replaced role. Only a row that was new in that session, or that it has counted, is
     /// known not to be in an earlier upload, so no other row is undone.
     pub fn migrate(self, participation: &mut Participation) -> (PendingUpdate, Option<UpdateUndo>) {
-        let pending = PendingUpdate { histories: self.histories, session_count: self.session_count, rule: None };
+        let pending =
+            PendingUpdate { histories: self.histories, session_count: self.session_count, ..PendingUpdate::default() };
         let undo = participation.record_update(&pending).or_else(|| {
             let session = pending.session_count.checked_sub(1)?;
             Some(UpdateUndo::new(&pending, |_, history| {

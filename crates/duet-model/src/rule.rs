@@ -19,7 +19,9 @@ use crate::regression::Regression;
 use crate::row::{ACTIVITY_LANE, BIAS_LANE, BIAS_PRIOR, COUNT_LANE, limit_increment};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::status::{TrackStatus, is_removed};
-use crate::{DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, differential_privacy};
+use crate::{
+    DIMENSION, LANE_COUNT, Participation, PendingUpdate, Row, Settings, Track, UploadClass, differential_privacy,
+};
 
 /// The embedding step of a first repeat. At 2, rounds that hold every phone oscillate.
 pub(crate) const EMBEDDING_STEP: f32 = 1.7;
@@ -73,9 +75,10 @@ impl TrainingRule for RatingRule {
         settings: &Settings,
         participation: &Participation,
         input: SessionInput,
+        class: UploadClass,
         mut rng: &mut dyn Rng,
     ) -> Update {
-        compute_update(settings, participation, input, &mut rng)
+        compute_update(settings, participation, input, class, &mut rng)
     }
 }
 
@@ -84,6 +87,7 @@ fn compute_update(
     settings: &Settings,
     participation: &Participation,
     input: SessionInput,
+    class: UploadClass,
     rng: &mut impl Rng,
 ) -> Update {
     let (ratings, is_sampled) = (input.ratings, input.ratings.len() == MAX_RATING_COUNT);
@@ -99,7 +103,7 @@ fn compute_update(
     let session = participation.session_count;
     let mut pending = PendingUpdate { session_count: session.saturating_add(1), ..PendingUpdate::default() };
     let (mut targets, mut contributions, mut gradient_count) = (Vec::new(), Vec::new(), 0);
-    let choices = choose_disclosures(settings, participation, &input, is_sampled, rng);
+    let choices = choose_disclosures(settings, participation, &input, (class, is_sampled), rng);
     for (index, ((row_index, row), (disclosure, mut history))) in input.list_rows().zip(choices).enumerate() {
         let is_rated = index < ratings.len();
         let usable_index = if is_usable(row) { usable_indices.next() } else { None };

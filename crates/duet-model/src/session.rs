@@ -5,9 +5,9 @@ use rand::{Rng, RngExt};
 
 use crate::gram::Gram;
 use crate::participation::{Participation, PendingUpdate};
-use crate::ranking::MAX_SESSION_ROW_COUNT;
 use crate::row::Row;
-use crate::settings::{DEFAULT_MIN_ROUND_SIZE, Rule, Settings};
+use crate::settings::{DEFAULT_MIN_ROUND_SIZE, Settings};
+use crate::upload_class::{LibraryPhase, UploadClass};
 
 /// The most rows that one session fetches and updates.
 pub const MAX_RATING_COUNT: usize = 300;
@@ -46,8 +46,8 @@ pub struct FetchedSelection {
 pub struct SessionInput<'a> {
     /// The model version.
     pub version: u64,
-    /// Whether the operators have changed the deployment's parameters in this version or an earlier one.
-    pub has_changed_parameters: bool,
+    /// Whether the open round takes libraries. It decides the [`UploadClass`].
+    pub library_phase: LibraryPhase,
     /// The co-signed minimum number of devices in a round. The ranking rule discloses less if it is lower.
     pub min_round_size: u32,
     /// The version's Gram matrix. Version 0 has none, nor has a version that was built under another rule than ranking.
@@ -86,12 +86,13 @@ pub(crate) trait TrainingRule {
         rng: &mut dyn Rng,
     ) -> RowSelection;
 
-    /// Computes the update. `input` has as many rated rows as ratings, and at most [`MAX_RATING_COUNT`] rows in all.
+    /// Computes an update of `class`. `input` has as many rated rows as ratings, and at most [`MAX_RATING_COUNT`] rows in all.
     fn compute_update(
         &self,
         settings: &Settings,
         participation: &Participation,
         input: SessionInput,
+        class: UploadClass,
         rng: &mut dyn Rng,
     ) -> Update;
 }
@@ -103,7 +104,7 @@ impl RowSelection {
     }
 
     /// Adds the `quality_row` with which the deployment started to the cover candidates, in place of a random one if the
-    /// selection is full. An upload of the first epoch can change only fetched rows.
+    /// selection is full. A library can change only fetched rows.
     pub fn add_quality_row(&mut self, quality_row: Option<u32>, rng: &mut impl Rng) {
         let row_indices = self.list_row_indices();
         let Some(quality_row) = quality_row.filter(|row| !row_indices.contains(row)) else { return };
@@ -130,23 +131,11 @@ impl SessionInput<'_> {
         rated_rows.chain(self.cover_rows.iter().map(|(index, row)| (*index, row)))
     }
 
-    /// Returns the most rows that any phone updates on this version. It depends only on co-signed facts.
-    pub fn get_max_row_count(&self, settings: &Settings) -> usize {
-        let is_limited = settings.rule == Rule::Ranking && settings.noise.is_none() && !self.is_first_epoch(settings);
-        if is_limited { MAX_SESSION_ROW_COUNT as usize } else { MAX_RATING_COUNT }
-    }
-
     /// Returns the quality row if the session can report to it. Only a compact key can change a row that was not fetched.
-    pub(crate) fn find_report_row(&self, settings: &Settings) -> Option<u32> {
-        let is_compact = self.get_max_row_count(settings) < MAX_RATING_COUNT;
+    pub(crate) fn find_report_row(&self, settings: &Settings, class: UploadClass) -> Option<u32> {
+        let is_compact = class.get_max_row_count(settings) < MAX_RATING_COUNT;
         let can_change = |&row: &u32| is_compact || self.list_rows().any(|(index, _)| index == row);
         self.quality_row.filter(|row| settings.noise.is_none() && can_change(row))
-    }
-
-    /// Returns whether the version is in the deployment's first epoch, in which every phone is new. A change of parameters
-    /// ends that epoch, because a phone cannot tell whether it had ended under the earlier ones.
-    pub(crate) fn is_first_epoch(&self, settings: &Settings) -> bool {
-        !self.has_changed_parameters && self.version < settings.rounds_per_epoch.into()
     }
 }
 
@@ -155,7 +144,7 @@ impl Default for SessionInput<'_> {
     fn default() -> Self {
         Self {
             version: 0,
-            has_changed_parameters: false,
+            library_phase: LibraryPhase::Open,
             min_round_size: DEFAULT_MIN_ROUND_SIZE,
             gram: None,
             quality_row: None,

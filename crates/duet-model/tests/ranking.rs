@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use duet_model::LibraryPhase;
 use duet_model::{
     ACTIVITY_LANE, BIAS_LANE, COUNT_LANE, DIMENSION, Gram, GramSums, LANE_COUNT, Library, MARK_LANE,
     MAX_RANKING_RATING_COUNT, MAX_RATING_COUNT, NoiseSettings, Participation, Predictor, RankedTrack, Rating, Row,
@@ -11,7 +12,8 @@ use proptest::prelude::*;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
-/// A version after the first epoch.
+/// The first version on which [`Phone`] sends no library.
+const CLOSED_VERSION: u64 = 200;
 const LATE_VERSION: u64 = 1_000;
 
 struct Phone {
@@ -21,6 +23,8 @@ struct Phone {
     min_round_size: u32,
     quality_row: Option<u32>,
     skips_padding: bool,
+    /// The phase before [`CLOSED_VERSION`], if the phone has ratings.
+    early_phase: LibraryPhase,
     ratings: Vec<Rating>,
     participation: Participation,
     rng: ChaCha12Rng,
@@ -35,6 +39,7 @@ impl Phone {
             min_round_size: 4_000,
             quality_row: None,
             skips_padding: true,
+            early_phase: LibraryPhase::Open,
             ratings: (0..rating_count).map(|row| Rating { row, value: (1 + row % 5) as f32 }).collect(),
             participation: Participation::default(),
             rng: ChaCha12Rng::seed_from_u64(seed),
@@ -51,7 +56,11 @@ impl Phone {
         let fetched = selection.attach_rows(indices.iter().map(|&index| Some(rows[index as usize])));
         let input = SessionInput {
             version,
-            has_changed_parameters: false,
+            library_phase: if version < CLOSED_VERSION && !self.ratings.is_empty() {
+                self.early_phase
+            } else {
+                LibraryPhase::Closed
+            },
             min_round_size: self.min_round_size,
             gram,
             quality_row: self.quality_row,
@@ -117,7 +126,7 @@ fn a_phone_sends_each_row_once_in_its_life() {
 }
 
 #[test]
-fn only_a_first_session_in_the_first_epoch_sends_the_whole_library() {
+fn a_phone_sends_its_whole_library_once_and_only_in_an_open_phase() {
     let rows = create_rows(1_000);
     for (version, min_round_size, expected) in
         [(199, 1_000, 100), (200, 1_000, 1), (200, 7_999, 1), (200, 8_000, 2), (200, 200_000, 4)]
@@ -129,6 +138,18 @@ fn only_a_first_session_in_the_first_epoch_sends_the_whole_library() {
     phone.run_session(0, &rows, None);
     phone.ratings = Phone::new(1, 100).ratings;
     assert_eq!(phone.run_session(1, &rows, None).len(), 1);
+    // A deferred library survives the encoding of the state.
+    let mut phone = Phone::new(1, 100);
+    let counts = [LibraryPhase::Closed, LibraryPhase::Closed, LibraryPhase::Open].map(|phase| {
+        (phone.early_phase, phone.participation) =
+            (phase, borsh::from_slice(&borsh::to_vec(&phone.participation).unwrap()).unwrap());
+        phone.list_sent_ratings(0, &rows).len()
+    });
+    assert_eq!(counts, [1, 1, 98]);
+    // Without an unsent rating, a library is all of the phone's cover candidates.
+    phone.early_phase = LibraryPhase::Required;
+    let sent_rows = phone.run_session(0, &rows, None);
+    assert!(sent_rows.len() > 10 && sent_rows.iter().all(|(index, _)| *index >= 100));
 }
 
 #[test]

@@ -30,12 +30,17 @@ impl Phone {
         Self { settings, ratings, participation: Participation::default(), rng }
     }
 
-    /// Trains on a model whose catalog is `rows`.
+    /// Trains on a model whose catalog is `rows`. The rounds before 200 take libraries.
     fn run_session(&mut self, version: u64, rows: &[Row]) -> Update {
         let cover_indices = select_cover_rows(&self.participation, &self.ratings, rows.len() as u32, &mut self.rng);
         let cover_rows = &Vec::from_iter(cover_indices.into_iter().map(|index| (index, rows[index as usize])));
         let input = SessionInput {
             version,
+            library_phase: if version < 200 {
+                duet_model::LibraryPhase::Open
+            } else {
+                duet_model::LibraryPhase::Closed
+            },
             ratings: &self.ratings,
             rated_rows: rows,
             cover_rows,
@@ -179,7 +184,7 @@ fn a_participation_of_version_0_1_0_continues_training() {
 }
 
 #[test]
-fn a_phone_that_joins_after_the_first_epoch_discloses_one_row() {
+fn a_phone_that_joins_in_a_closed_phase_discloses_one_row() {
     let mut rows = create_rows(100);
     rows.iter_mut().for_each(|row| row[COUNT_LANE..=ACTIVITY_LANE].fill(100_000));
     for (version, expected_row_count) in [(199, 100), (200, 1)] {

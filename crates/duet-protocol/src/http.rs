@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::LibraryPhase;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Round, SealingKeys, SignedVersion};
@@ -78,6 +79,9 @@ pub struct ServiceInfo {
     /// Once the catalog has grown, a recent version, whose record proves the geometry that requests must have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grown_version: Option<SignedVersion>,
+    /// Whether the open round takes libraries. Without it, the operators accept no upload that declares its class.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub library_phase: Option<LibraryPhase>,
     /// When to run training sessions.
     #[serde(flatten)]
     pub pacing: Pacing,
@@ -190,6 +194,12 @@ pub enum ErrorCode {
     NoIndex,
     /// The request is for a smaller catalog than the latest version's. As an upload it can no longer enter a round.
     CatalogGrown,
+    /// The upload has a library, and the open round takes none. Train again without one.
+    LibraryRefused,
+    /// The open round lacks libraries, and the upload has none. Train again with one.
+    LibraryRequired,
+    /// The upload may have a library that it does not declare, and has missed the only round that takes such uploads.
+    LateLibrary,
     /// A code of a later version, which this version never sends. Act on the problem's `outcome`.
     #[serde(other)]
     Unrecognized,
@@ -205,6 +215,8 @@ impl ErrorCode {
             Self::SlowRequest => 408,
             Self::DeviceBusy | Self::UnknownVersion | Self::UnknownTree | Self::CatalogGrown => 409,
             Self::Expired | Self::ListsDeleted | Self::KeyExpired => 410,
+            Self::LibraryRefused | Self::LibraryRequired => 409,
+            Self::LateLibrary => 410,
             Self::TooLarge => 413,
             Self::WrongDeployment => 421,
             Self::InvalidProof | Self::OutOfRange => 422,
@@ -218,9 +230,12 @@ impl ErrorCode {
     /// Returns what the code means for an upload.
     pub fn get_outcome(self) -> Outcome {
         match self {
-            Self::Malformed | Self::TooLarge | Self::InvalidProof | Self::OutOfRange | Self::Expired => {
-                Outcome::Rejected
-            }
+            Self::Malformed
+            | Self::TooLarge
+            | Self::InvalidProof
+            | Self::OutOfRange
+            | Self::Expired
+            | Self::LateLibrary => Outcome::Rejected,
             Self::NoVerdict | Self::ListsDeleted | Self::KeyExpired | Self::Unrecognized => Outcome::Unknown,
             _ => Outcome::Refused,
         }

@@ -7,11 +7,13 @@
 //! An upload is followed by its check share: the part of the leader's secret share that only the checks need. It is neither
 //! relayed nor stored, and the signature covers its hash.
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use duet_dpf::{COMPACT_FORMAT_VERSION, Catalog, FetchKey, KeyShares, LegacyUpdateKey, UpdateKey};
+use duet_model::UploadClass;
 
 use crate::codec::{WIRE_VERSION, check_length, read_wire_version};
 use crate::sealing::SEALING_OVERHEAD_BYTES;
@@ -37,11 +39,16 @@ pub enum RequestKind {
     PageFetch,
 }
 
+/// The first byte of the header of an upload that declares its class is this plus the class's discriminant.
+const DECLARED_UPLOAD_OFFSET: u8 = RequestKind::PageFetch as u8;
+
 /// The part of a request that both operators read.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequestHeader {
     /// Which key the request carries.
     pub kind: RequestKind,
+    /// What an upload declares. It shares the byte of `kind`, and no other request declares anything.
+    pub class: UploadClass,
     /// Binds the request to the geometry, the slot hash and both operators' keys. See [`Deployment::get_geometry_id`].
     pub deployment_id: Digest,
     /// The key that signs the request, and that the device token certifies.
@@ -53,6 +60,26 @@ pub struct RequestHeader {
     pub leader_key_id: SealingKeyId,
     /// The key to which the helper's share is sealed.
     pub helper_key_id: SealingKeyId,
+}
+
+impl BorshSerialize for RequestHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { kind, class, deployment_id, device_key, version, leader_key_id, helper_key_id } = self;
+        let tag = if *class == UploadClass::Undeclared { *kind as u8 } else { DECLARED_UPLOAD_OFFSET + *class as u8 };
+        (tag, deployment_id, device_key, version, leader_key_id, helper_key_id).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RequestHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (tag, deployment_id, device_key, version, leader_key_id, helper_key_id): (u8, _, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (kind, class) = match UploadClass::from_discriminant(tag.saturating_sub(DECLARED_UPLOAD_OFFSET)) {
+            None | Some(UploadClass::Undeclared) => (RequestKind::try_from_slice(&[tag])?, UploadClass::Undeclared),
+            Some(class) => (RequestKind::Upload, class),
+        };
+        Ok(Self { kind, class, deployment_id, device_key, version, leader_key_id, helper_key_id })
+    }
 }
 
 /// A request of the right length for its deployment. Its signature and its shares may still be invalid.
@@ -80,7 +107,7 @@ impl Request {
         &upload[PREFIX_BYTES..Layout::for_stored_upload(catalog, upload).public_share_end]
     }
 
-    /// Seals and signs an update key that was trained on `base_version`. `keys` must have been verified.
+    /// Does the same as [`Self::seal_declared_upload`] with [`UploadClass::Undeclared`].
     pub fn seal_upload(
         deployment: &Deployment,
         keys: &SealingKeys,
@@ -89,7 +116,19 @@ impl Request {
         shares: &KeyShares,
         rng: &mut impl rand::CryptoRng,
     ) -> Result<Self, Error> {
-        Self::seal(deployment, keys, device_key, (RequestKind::Upload, base_version), shares, rng)
+        Self::seal_declared_upload(deployment, keys, device_key, (UploadClass::Undeclared, base_version), shares, rng)
+    }
+
+    /// Seals and signs an update key of `class` that was trained on `base_version`. `keys` must have been verified.
+    pub fn seal_declared_upload(
+        deployment: &Deployment,
+        keys: &SealingKeys,
+        device_key: &SigningKey,
+        (class, base_version): (UploadClass, Version),
+        shares: &KeyShares,
+        rng: &mut impl rand::CryptoRng,
+    ) -> Result<Self, Error> {
+        Self::seal(deployment, keys, device_key, (RequestKind::Upload, class, base_version), shares, rng)
     }
 
     /// Seals and signs a fetch key, and returns the secret that unmasks the response. `keys` must have been verified.
@@ -120,13 +159,13 @@ impl Request {
         deployment: &Deployment,
         keys: &SealingKeys,
         device_key: &SigningKey,
-        target: (RequestKind, Version),
+        (kind, version): (RequestKind, Version),
         mut shares: KeyShares,
         rng: &mut impl rand::CryptoRng,
     ) -> Result<(Self, MaskSecret), Error> {
         let secret = Secret::generate(rng);
         shares.helper_share.extend_from_slice(&secret.0);
-        let request = Self::seal(deployment, keys, device_key, target, &shares, rng)?;
+        let request = Self::seal(deployment, keys, device_key, (kind, UploadClass::Undeclared, version), &shares, rng)?;
         let mask_secret = MaskSecret::new(secret, request.message_id);
         Ok((request, mask_secret))
     }
@@ -305,12 +344,13 @@ impl Request {
         deployment: &Deployment,
         keys: &SealingKeys,
         device_key: &SigningKey,
-        (kind, version): (RequestKind, Version),
+        (kind, class, version): (RequestKind, UploadClass, Version),
         shares: &KeyShares,
         rng: &mut impl rand::CryptoRng,
     ) -> Result<Self, Error> {
         let header = RequestHeader {
             kind,
+            class,
             deployment_id: deployment.get_geometry_id(),
             device_key: device_key.get_public_key(),
             version,

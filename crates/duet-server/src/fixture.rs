@@ -35,6 +35,7 @@ pub(crate) fn create_directory(worker_count: usize) -> WorkerDirectory {
 pub(crate) fn create_upload(deployment: &Deployment, version: u64) -> Request {
     let kind = RequestKind::Upload;
     let mut bytes = encode(&RequestHeader {
+        class: duet_model::UploadClass::Undeclared,
         kind,
         deployment_id: deployment.get_id(),
         device_key: Default::default(),

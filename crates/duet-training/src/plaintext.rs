@@ -1,12 +1,12 @@
 //! The phones' rule with the updates summed in memory, and no cluster.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
 
 use duet_model::{
-    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, NoiseSampler, Participation, QualityCounts, Row, RowAssignment,
-    Rule, SessionInput, Settings, Update, generate_initial_rows, select_rows, train,
+    DEFAULT_MAX_STALENESS, Findings, Gram, GramSums, LibraryPhase, NoiseSampler, Participation, QualityCounts, Row,
+    RowAssignment, Rule, SessionInput, Settings, Update, generate_initial_rows, select_rows, train,
 };
 use duet_protocol::{ParameterOptions, Parameters};
 use rand::rngs::ChaCha12Rng;
@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use crate::admission::{Admission, Device, UnlistedCounts};
 use crate::guarded_model::{GuardedModel, RoundTotal, add_update};
-use crate::{Backend, CurvePoint, Plan, Progress, run_training};
+use crate::{Backend, CurvePoint, LibrarySchedule, Plan, Progress, run_training};
 
 /// Number of updates held in memory at once: at most 84 MB.
 const BATCH_SIZE: usize = 1024;
@@ -28,6 +28,8 @@ pub struct PlaintextBackend<'a> {
     pub(crate) plan: &'a Plan,
     /// The settings that have replaced those of the plan.
     changed_settings: Option<Settings>,
+    /// The users for whom the phase is open, if they have replaced `library_schedule`.
+    library_users: Option<HashSet<u32>>,
     participations: Vec<Participation>,
     /// The latest version first, followed by up to `max_staleness` older ones.
     versions: VecDeque<GuardedModel>,
@@ -41,6 +43,7 @@ pub struct PlaintextBackend<'a> {
     /// The uploads that precede those of the next round's users. One without a device gets no check.
     added_uploads: Vec<(Option<Device>, UploadRows)>,
     admission: Admission,
+    library_schedule: LibrarySchedule,
     options: ParameterOptions,
     /// The reports of each round that has any, with the version that it produced.
     quality_counts: Vec<(u64, QualityCounts)>,
@@ -60,6 +63,7 @@ impl<'a> PlaintextBackend<'a> {
         Self {
             plan,
             changed_settings: None,
+            library_users: None,
             participations,
             versions: [GuardedModel::new(rows)].into(),
             grams: [None].into(),
@@ -68,6 +72,7 @@ impl<'a> PlaintextBackend<'a> {
             max_staleness: 0,
             added_uploads: Vec::new(),
             admission: Admission::default(),
+            library_schedule: LibrarySchedule::default(),
             options: ParameterOptions::default(),
             quality_counts: Vec::new(),
             noise_seed: rand::random(),
@@ -99,6 +104,11 @@ impl<'a> PlaintextBackend<'a> {
     pub fn change_settings(&mut self, settings: Settings) {
         (self.changed_settings, self.gram_sums) = (Some(settings), None);
         self.versions.truncate(1);
+    }
+
+    /// Lets only `users` send their libraries from now on, whoever else is in their rounds.
+    pub fn set_library_users(&mut self, users: HashSet<u32>) {
+        self.library_users = Some(users);
     }
 
     /// Returns the rows of the latest version.
@@ -181,8 +191,9 @@ impl<'a> PlaintextBackend<'a> {
         for (device, rows) in std::mem::take(&mut self.added_uploads) {
             admit_upload(self, device, round, &rows);
         }
+        let library_phase = self.library_schedule.start_round(users);
         for batch in users.chunks(BATCH_SIZE) {
-            let updates: Vec<_> = batch.par_iter().map(|&user| self.run_session(round, user)).collect();
+            let updates: Vec<_> = batch.par_iter().map(|&user| self.run_session(round, user, library_phase)).collect();
             for (&user, (version, update)) in batch.iter().zip(&updates) {
                 if admit_upload(self, Some(Device::User(user)), *version, &update.rows) {
                     self.participations[user as usize].record_ack(&update.pending, round);
@@ -248,7 +259,7 @@ impl<'a> PlaintextBackend<'a> {
     }
 
     /// Returns the version that the phone trains on, and its update.
-    fn run_session(&self, round: u64, user: u32) -> (u64, Update) {
+    fn run_session(&self, round: u64, user: u32, library_phase: LibraryPhase) -> (u64, Update) {
         let participation = &self.participations[user as usize];
         let staleness = (self.versions.len() as u64 - 1).min(round - participation.get_min_version());
         let mut rng = self.plan.create_session_rng(round, user);
@@ -261,7 +272,11 @@ impl<'a> PlaintextBackend<'a> {
         let fetched = selection.attach_rows(rows);
         let input = SessionInput {
             version: round - staleness,
-            has_changed_parameters: self.changed_settings.is_some(),
+            library_phase: match &self.library_users {
+                Some(users) if users.contains(&user) => LibraryPhase::Open,
+                Some(_) => LibraryPhase::Closed,
+                None => library_phase,
+            },
             min_round_size: self.plan.get_assumed_round_size(self.get_settings().rule),
             gram: self.grams[staleness as usize].as_ref(),
             quality_row: self.plan.get_quality_row(),

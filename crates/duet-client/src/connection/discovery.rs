@@ -32,6 +32,7 @@ struct Service {
     sealing_keys: SealingKeys,
     out_of_service_urls: Vec<String>,
     next_session: Window,
+    library_phase: Option<duet_model::LibraryPhase>,
     received_at: Instant,
     max_age: Duration,
 }
@@ -64,6 +65,11 @@ impl Connection {
     /// Returns the leader's last window for the session after an ack.
     pub(crate) fn get_next_session_window(&self) -> Window {
         self.shared.service_cache.lock().service.as_ref().map(|service| service.next_session).unwrap_or_default()
+    }
+
+    /// Returns the leader's last advice on libraries. Operators of release 0.5.0 give none.
+    pub(crate) fn get_library_phase(&self) -> Option<duet_model::LibraryPhase> {
+        self.shared.service_cache.lock().service.as_ref()?.library_phase
     }
 
     /// Tells the leader that a session starts, unless its last answer is current, and returns its deferral. Without an
@@ -229,6 +235,7 @@ impl Connection {
                 sealing_keys: info.sealing_keys,
                 out_of_service_urls: info.out_of_service_urls,
                 next_session: info.pacing.next_session,
+                library_phase: info.library_phase,
                 received_at: Instant::now(),
                 max_age,
             }

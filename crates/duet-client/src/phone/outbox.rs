@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use duet_dpf::{Catalog, KeyShares, SessionTree};
-use duet_model::PendingUpdate;
+use duet_model::{PendingUpdate, UploadClass};
 use duet_protocol::{Deployment, Geometry, OutcomeQuery, Request, UploadId, Version};
 use tokio::time::Instant;
 
@@ -174,6 +174,7 @@ impl Phone {
         let geometry = geometry.unwrap_or(self.connection.get_current_deployment().get_geometry());
         let (deployment, device_key) = (self.connection.derive_deployment(geometry)?, self.device_key.clone());
         let (tree, tree_holder) = tree.take_tree().unzip();
+        let accepts_classes = self.connection.get_library_phase().is_some();
         let change = self.store.update(move |state| {
             check_consent(state)?;
             if state.outbox.is_some() {
@@ -181,8 +182,11 @@ impl Phone {
             }
             let draft = create_draft(state, deployment.get_catalog(), tree)?;
             let (deployment, rng) = (&*deployment, &mut create_secret_rng());
+            // Only its declaration protects a library, so no answer of the leader makes the phone omit that.
+            let class = Some(draft.pending.get_class()).filter(|class| accepts_classes || class.is_library());
+            let header = (class.unwrap_or(UploadClass::Undeclared), base_version);
             let request =
-                Request::seal_upload(deployment, &sealing_keys, &device_key, base_version, &draft.shares, rng)?;
+                Request::seal_declared_upload(deployment, &sealing_keys, &device_key, header, &draft.shares, rng)?;
             draft.verify_shares(deployment.get_catalog(), request.get_public_share())?;
             let Draft { rows, dropped_rows, pending, .. } = draft;
             let upload_id = request.get_upload_id();

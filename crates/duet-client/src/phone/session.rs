@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use duet_model::{FetchedSelection, Gram, RowSelection, SessionInput, select_rows, train};
+use duet_model::{FetchedSelection, Gram, LibraryPhase, RowSelection, SessionInput, select_rows, train};
 use duet_protocol::{MutableParameters, Version};
 use rand::rngs::ChaCha12Rng;
 
@@ -21,6 +21,9 @@ const _: () = assert!(duet_model::MAX_RATING_COUNT <= duet_dpf::MAX_ROWS);
 /// Returns the listener's current ratings.
 pub type RatingSource = Arc<dyn Fn() -> Arc<[Rating]> + Send + Sync>;
 
+/// The times that one session trains again because the open round has refused the class of its upload.
+const MAX_CLASS_REFUSAL_COUNT: u32 = 2;
+
 /// The ratings of one session and their rows. It has no `Debug` output.
 #[derive(Clone)]
 pub struct TrainingInput {
@@ -30,6 +33,8 @@ pub struct TrainingInput {
     pub changed_parameters: Option<MutableParameters>,
     /// The co-signed minimum number of devices in a round. The ranking rule discloses more if it is higher.
     pub min_round_size: u32,
+    /// Whether the open round takes libraries, as the leader last advised.
+    pub library_phase: LibraryPhase,
     /// The Gram matrix that the version's record commits to, if it has one.
     pub gram: Option<Arc<Gram>>,
     /// The selected ratings, without those whose row had no slot in the fetch key.
@@ -121,9 +126,15 @@ impl Phone {
         self.store.read(|state| check_consent(&state)).await?;
         self.resume_sent_count().await?;
         let (mut trained_drop_count, mut has_refetched) = (None, false);
+        let (mut library_phase, mut refusal_count) = (None, 0);
         loop {
             match self.deliver_outbox().await {
                 Ok(Some(ack)) => return Ok((ack, trained_drop_count)),
+                // The advice was out of date, and the refusal says which class the open round takes.
+                Err(error) if error.get_library_phase().is_some() && refusal_count < MAX_CLASS_REFUSAL_COUNT => {
+                    (library_phase, trained_drop_count) = (error.get_library_phase(), None);
+                    refusal_count += 1;
+                }
                 Err(error) if trained_drop_count.is_some() || !error.ends_upload() => return Err(error),
                 Ok(None) | Err(_) => {}
             }
@@ -133,7 +144,8 @@ impl Phone {
             wait_for_deadline(self.resume_at).await;
             self.check_deferral().await?;
             self.wait_for_publication().await?;
-            let input = self.fetch_selected_rows(selection, ratings, &mut rng).await?;
+            let mut input = self.fetch_selected_rows(selection, ratings, &mut rng).await?;
+            input.library_phase = library_phase.unwrap_or(input.library_phase);
             self.assign_count(Some(input.version)).await?;
             let dropped_row_count = input.dropped_row_count;
             match self.prepare_upload(input, rng).await {
@@ -221,6 +233,7 @@ impl Phone {
             version,
             changed_parameters,
             min_round_size,
+            library_phase,
             gram,
             ratings,
             rows,
@@ -258,7 +271,7 @@ impl Phone {
             let parameters = connection.get_deployment().get_parameters().apply_changes(changed_parameters);
             let input = SessionInput {
                 version: version.0,
-                has_changed_parameters: changed_parameters.is_some(),
+                library_phase,
                 min_round_size,
                 gram: gram.as_deref(),
                 quality_row: parameters.options.quality_row,
@@ -269,7 +282,7 @@ impl Phone {
             };
             let settings = parameters.learning;
             let update = train(&settings, participation, input, &mut rng);
-            let is_compact = input.get_max_row_count(&settings) <= duet_dpf::MAX_COMPACT_ROWS;
+            let is_compact = update.pending.get_class().get_max_row_count(&settings) <= duet_dpf::MAX_COMPACT_ROWS;
             let source = if is_compact { KeySource::Compact } else { KeySource::Tree(tree) };
             Draft::new(catalog, source, update.rows, update.pending)
         });
@@ -306,6 +319,7 @@ impl Phone {
             version,
             changed_parameters,
             min_round_size,
+            library_phase: self.connection.get_library_phase().unwrap_or_default(),
             gram,
             ratings,
             rated_row_indices: all_ratings.iter().map(|rating| rating.row).collect(),

@@ -7,6 +7,7 @@ mod discovery;
 mod expiry;
 mod history_model;
 mod known_issues;
+mod libraries;
 mod links;
 mod lost_history;
 mod mock;

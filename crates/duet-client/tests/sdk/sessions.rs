@@ -59,7 +59,6 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
         let fetched = selection.attach_rows(rows);
         let input = SessionInput {
             version: round,
-            has_changed_parameters: round > 0,
             ratings: &fetched.ratings,
             rated_rows: &fetched.rated_rows,
             cover_rows: &fetched.cover_rows,
@@ -78,10 +77,10 @@ async fn compare_sessions_with_plaintext(rating_count: u32) {
 }
 
 #[tokio::test]
-async fn raising_rounds_per_epoch_does_not_reopen_the_first_epoch() {
+async fn no_rounds_per_epoch_makes_a_phone_send_its_library_in_a_closed_phase() {
     let cluster = MockCluster::start(1);
+    cluster.lock().service.library_phase = Some(duet_model::LibraryPhase::Closed);
     let first = cluster.deployment.get_parameters();
-    // The first change ends the epoch, and the second restores the values of the deployment file.
     for rounds_per_epoch in [1, first.learning.rounds_per_epoch, 1_000] {
         cluster.lock().changed_parameters = Some(MutableParameters { rounds_per_epoch, ..first.into() });
         cluster.lock().publish_version();
@@ -258,6 +257,7 @@ async fn invalid_arguments_are_refused_before_any_request() {
         tree: Default::default(),
         changed_parameters: None,
         min_round_size: 1,
+        library_phase: duet_model::LibraryPhase::Open,
         gram: None,
         rated_row_indices: Vec::new(),
         version: Version(0),
@@ -357,11 +357,13 @@ async fn a_phone_accepts_neither_an_older_index_nor_one_that_only_the_leader_sig
 }
 
 #[tokio::test]
-async fn a_ranking_upload_is_compact_after_the_first_epoch_whatever_the_ratings() {
+async fn a_ranking_upload_is_compact_in_a_closed_phase_whatever_the_ratings() {
     for (rule, expected) in [(Rule::Ranking, [false, false, true]), (Rule::BuiltIn, [false; 3])] {
         let cluster =
             MockCluster::start_with_settings(1, Settings { rule, rounds_per_epoch: 2, ..Settings::default() });
-        for is_compact in expected {
+        for (is_compact, is_open) in expected.into_iter().zip([true, true, false]) {
+            cluster.lock().service.library_phase =
+                Some(if is_open { duet_model::LibraryPhase::Open } else { duet_model::LibraryPhase::Closed });
             let mut sent_bytes = Vec::new();
             for rating_count in [0, 1, 20] {
                 let (mut phone, log) = cluster.create_phone();

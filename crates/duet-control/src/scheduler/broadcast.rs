@@ -62,6 +62,7 @@ impl Scheduler {
             parameters: (&chain.get_parameters()).into(),
             min_base_version: chain.get_min_base_version(),
             full_check_version: chain.get_full_check_version(),
+            library_phase: chain.get_library_phase(),
             arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
             next_version: conditions.get_next_version(chain),

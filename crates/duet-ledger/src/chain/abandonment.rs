@@ -202,7 +202,8 @@ impl Execution<'_> {
         }
         let (counters, kept_count) = (&self.summary.counters, summarize_batches(round, &kept).upload_count);
         let parameters = self.parameters.apply_changes(self.summary.extension.changes.parameters);
-        let min_round_size = compute_min_round_size(&parameters, self.summary.extension.round_sizes.get_recent_size());
+        let min_round_size = compute_min_round_size(&parameters, self.summary.extension.round_sizes.get_recent_size())
+            .max(self.summary.extension_v5.libraries.get_min_round_size(round, &parameters));
         if round == counters.open_round {
             self.summary.counters.open_upload_count = kept_count;
         } else if round == counters.get_oldest_unpublished_round() {

@@ -260,7 +260,8 @@ impl Chain {
     /// Returns the changed parameters in the record of the next version.
     pub(super) fn derive_next_parameters(&self) -> Option<MutableParameters> {
         let previous = self.get_latest_version().and_then(|version| version.record.changes.parameters);
-        self.get_next_change().map_or(previous, |_| self.state.summary.extension.changes.parameters)
+        let changed = self.get_next_change().map_or(previous, |_| self.state.summary.extension.changes.parameters);
+        changed.or_else(|| self.find_restated_parameters())
     }
 
     /// Returns the operator updates that are certain to be applied and not yet published.

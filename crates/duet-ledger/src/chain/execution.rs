@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use super::abandonment::AbandonmentDelta;
 use super::devices::RoundDevices;
+use super::libraries::{LibraryState, OpenRound};
 use super::summary::{HourMark, Summary, extend_epoch_hash, extend_hour_hash, extend_round_hash};
 use super::{Chain, OPEN_EPOCH_COUNT};
 use crate::time::{EPOCHS_PER_HOUR, HOURS_PER_DAY};
@@ -168,6 +169,9 @@ impl Execution<'_> {
             summary.extension_v5.full_check_version = self.chain.get_full_check_version();
             summary.expire_unverifiable_uploads(self.chain.deployment.get_parameters());
         }
+        if summary.rules < Rules::V5 && rules >= Rules::V5 {
+            summary.extension_v5.libraries = LibraryState::new(summary, self.chain.deployment.get_parameters());
+        }
         summary.rules = summary.rules.max(rules);
     }
 
@@ -272,7 +276,9 @@ impl Execution<'_> {
                 continue;
             };
             let verdict = if upload.helper_share == *leader_share {
-                self.find_final_verdict(upload).or_else(|| self.find_decline(upload, is_open).map(Verdict::Declined))
+                self.find_final_verdict(upload)
+                    .or_else(|| self.find_decline(upload, is_open).map(Verdict::Declined))
+                    .or_else(|| self.find_library_refusal(upload))
             } else {
                 Some(self.get_failed_check_verdict(upload))
             };
@@ -368,6 +374,15 @@ impl Execution<'_> {
         self.delta.summary.excludes_superseded(self.chain.deployment.get_parameters())
     }
 
+    fn find_library_refusal(&self, upload: &CheckedUpload) -> Option<Verdict> {
+        self.delta.summary.extension_v5.libraries.find_refusal(&self.describe_open_round()?, upload)
+    }
+
+    fn describe_open_round(&self) -> Option<OpenRound> {
+        self.has_rules(Rules::V5)
+            .then(|| self.delta.summary.describe_open_round(self.chain.deployment.get_parameters()))
+    }
+
     fn include_upload(&mut self, upload: &CheckedUpload) -> Round {
         let round = self.delta.summary.counters.open_round;
         self.uploads.insert(upload.id, round);
@@ -375,8 +390,13 @@ impl Execution<'_> {
         if self.has_rules(Rules::V4) && self.delta.summary.counters.open_upload_count == 0 {
             self.delta.summary.extension_v4.first_upload_epoch = self.delta.summary.counters.epoch;
         }
+        if let Some(open) = self.describe_open_round() {
+            self.delta.summary.extension_v5.libraries.record_upload(&open, upload);
+        }
         self.delta.summary.counters.open_upload_count += 1;
-        self.seal_if_at_least(self.round_size);
+        // A round that can be sealed does not keep phones waiting for more libraries.
+        let awaits_libraries = self.describe_open_round().is_some_and(|open| open.awaits_libraries());
+        self.seal_if_at_least(if awaits_libraries { 0 } else { self.round_size });
         round
     }
 
@@ -411,6 +431,7 @@ impl Execution<'_> {
         counters.epoch_hashes.retain(|open_epoch, _| open_epoch + OPEN_EPOCH_COUNT > epoch);
         if self.has_rules(Rules::V2) && epoch.is_multiple_of(HOURS_PER_DAY * EPOCHS_PER_HOUR) {
             self.delta.summary.extension.round_sizes.start_day();
+            self.delta.summary.extension_v5.libraries.start_day();
         }
     }
 }

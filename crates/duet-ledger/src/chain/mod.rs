@@ -8,6 +8,7 @@ mod checkpoint;
 mod devices;
 mod execution;
 mod expiry;
+mod libraries;
 mod losses;
 mod quality;
 mod retention;

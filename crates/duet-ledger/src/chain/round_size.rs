@@ -39,7 +39,7 @@ pub(super) fn compute_max_recent_size(parameters: &Parameters) -> u32 {
     if is_development(parameters) { u32::MAX } else { parameters.max_round_size.saturating_mul(MAX_SHRINK_FACTOR) }
 }
 
-fn is_development(parameters: &Parameters) -> bool {
+pub(super) fn is_development(parameters: &Parameters) -> bool {
     parameters.min_round_size < SAFE_MIN_ROUND_SIZE
 }
 

@@ -9,6 +9,7 @@ use duet_protocol::{Digest, Domain, MutableParameters, Parameters, Round, Versio
 use super::MAX_UNPUBLISHED_ROUNDS;
 use super::catalog::CatalogState;
 use super::changes::ChangeState;
+use super::libraries::LibraryState;
 use super::losses::LossState;
 use super::retention::RetentionState;
 use super::round_size::{
@@ -80,6 +81,7 @@ pub(super) struct ExtensionV4 {
 /// What [`Rules::V5`] adds. Under earlier rules it keeps its default value, and is neither stored nor hashed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct ExtensionV5 {
+    pub(super) libraries: LibraryState,
     /// See [`Chain::get_full_check_version`](super::Chain::get_full_check_version).
     pub(super) full_check_version: Version,
     /// The hash of each entry of [`Checkpoint::devices`](super::Checkpoint::devices).
@@ -163,8 +165,9 @@ impl Summary {
                 min_round_size = min_round_size.min(compute_released_round_size(&parameters, changed.min_round_size));
             }
         }
+        let library_size = self.extension_v5.libraries.get_min_round_size(self.counters.open_round, &parameters);
         // A maximum that was lowered under earlier rules can be below the minimum.
-        round_size.max(min_round_size).min(parameters.max_round_size)
+        round_size.max(min_round_size).max(library_size).min(parameters.max_round_size)
     }
 
     /// Returns the oldest round whose list the chain holds.
@@ -173,7 +176,7 @@ impl Summary {
         round.max(self.extension_v4.losses.first_listed_round)
     }
 
-    fn has_open_round_waited(&self) -> bool {
+    pub(super) fn has_open_round_waited(&self) -> bool {
         self.rules >= Rules::V4
             && self.counters.open_upload_count > 0
             && self.counters.epoch >= self.extension_v4.first_upload_epoch.saturating_add(RELEASE_EPOCH_COUNT)

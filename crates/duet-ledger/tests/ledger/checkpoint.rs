@@ -19,7 +19,8 @@ use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
 pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState, CatalogState);
-pub type ExtensionV5 = (Version, BTreeMap<Round, Digest>);
+pub type ExtensionV5 = (LibraryState, Version, BTreeMap<Round, Digest>);
+type LibraryState = ([(Round, [u32; 3]); 2], u32, Round, Version);
 pub type Devices = BTreeMap<Round, Vec<[u8; 8]>>;
 type CatalogState = (u64, Option<(Round, CatalogUpdate)>, Vec<AgreedCatalogUpdate>, Vec<(u64, u32)>);
 type LossState = (BTreeMap<Version, Vec<Loss>>, FileSet, Version, BTreeMap<u32, (u64, Digest)>, [u64; 3]);

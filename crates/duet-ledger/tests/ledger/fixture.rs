@@ -199,6 +199,7 @@ pub fn create_upload(number: u64, base_version: u64) -> CheckedUpload {
         device: DeviceId(bytes),
         base_version: Version(base_version),
         helper_share: VALID_SHARE,
+        class: duet_model::UploadClass::Undeclared,
     }
 }
 

@@ -11,6 +11,7 @@ mod cosigning;
 mod decoding;
 mod fixture;
 mod fuzzer;
+mod libraries;
 mod model_check;
 mod noise;
 mod proposer;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use duet_ledger::{BlockBody, Command, CosignedChange, LedgerError, Policy, Proposer, Rules};
-use duet_model::Rule;
+use duet_ledger::{BlockBody, CheckedUpload, Command, CosignedChange, LedgerError, Policy, Proposer, Rules};
+use duet_model::{Rule, UploadClass};
 use duet_protocol::{Parameters, Party, Round};
 
 use crate::changes::{create_restore, create_size_change, sign_agreement};
@@ -21,8 +21,8 @@ fn create_body(pair: &LedgerPair, rules: Rules, round_size: u32) -> BlockBody {
 fn add_uploads(pair: &mut LedgerPair, mut body: BlockBody, upload_count: u32) -> Option<u32> {
     let (round, height) = (pair.get_chain().get_open_round(), pair.get_chain().get_height());
     let base_version = pair.get_chain().get_next_version().0.saturating_sub(1);
-    let uploads: Vec<_> =
-        (0..upload_count).map(|index| create_upload(height << 32 | u64::from(index), base_version)).collect();
+    let uploads = (0..upload_count).map(|index| create_upload(height << 32 | u64::from(index), base_version));
+    let uploads = Vec::from_iter(uploads.map(|upload| CheckedUpload { class: UploadClass::Ordinary, ..upload }));
     body.submissions = uploads.chunks(64).map(|uploads| pair.create_submission(uploads)).collect();
     pair.commit_block(body);
     pair.helper.get_chain().get_sealed_round(round).map(|sealed| sealed.summary.upload_count)

@@ -6,7 +6,7 @@ use crate::settings::SAFE_RANKING_ROUND_SIZE;
 
 /// The share of a contribution's energy that is signal. It is halved below [`SAFE_RANKING_ROUND_SIZE`].
 pub const MAX_RANKING_SIGNAL_SHARE: f32 = 0.05;
-/// The most rows of a session after the bootstrap. Each needs [`SAFE_RANKING_ROUND_SIZE`] more devices in a round.
+/// The most rows of a session without a library. Each needs [`SAFE_RANKING_ROUND_SIZE`] more devices in a round.
 pub(crate) const MAX_SESSION_ROW_COUNT: u32 = 4;
 /// The cover rows in the smallest round, for each row that a session may send. They hide the few phones that have ratings
 /// left to send, so they continue for life.
@@ -19,7 +19,7 @@ const ROUND_REPORT_COUNT: f64 = 4_000.0;
 pub(super) struct Policy {
     /// The norm of a contribution's expected value.
     pub signal_norm: f32,
-    /// The most rows of a session that is no bootstrap.
+    /// The most rows of a session without a library.
     pub max_row_count: usize,
     /// The probability that a session with a free slot adds a cover row.
     pub cover_probability: f32,

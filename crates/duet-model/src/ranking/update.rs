@@ -19,6 +19,7 @@ use crate::row::{COUNT_LANE, LANE_COUNT, Row, count_local_raters};
 use crate::session::{MAX_RATING_COUNT, Rating, RowSelection, SessionInput, TrainingRule, Update};
 use crate::settings::Settings;
 use crate::status::is_removed;
+use crate::upload_class::UploadClass;
 
 /// The fewest and the most cover candidates that a session fetches.
 const COVER_CANDIDATE_COUNTS: (usize, usize) = (4, 16);
@@ -69,23 +70,22 @@ impl TrainingRule for RankingRule {
         settings: &Settings,
         participation: &Participation,
         input: SessionInput,
+        class: UploadClass,
         rng: &mut dyn Rng,
     ) -> Update {
         let (policy, session) = (Policy::new(input.min_round_size), participation.session_count);
         // Whether a phone reports must not depend on its ratings, or the number of reports would say something about them.
-        let report_row = input.find_report_row(settings);
+        let report_row = input.find_report_row(settings, class);
         let is_reporting = report_row.is_some() && rng.random_bool(policy.report_probability);
         let is_track = |row_index: u32| Some(row_index) != input.quality_row;
         let cover_rows = &Vec::from_iter(input.cover_rows.iter().copied().filter(|(index, _)| is_track(*index)));
         let input = SessionInput { cover_rows, ..input };
-        // In the first epoch every phone is new. Later the lists show which few phones are, so they get no more slots.
-        let is_bootstrap = session == 0 && input.is_first_epoch(settings);
         let slot_count = match &settings.noise {
             Some(noise) if session >= noise.max_session_count => 0,
-            None if !is_bootstrap => policy.max_row_count,
+            None if !class.is_library() => policy.max_row_count,
             _ => MAX_RATING_COUNT,
         };
-        let slot_count = slot_count.min(input.get_max_row_count(settings) - usize::from(is_reporting));
+        let slot_count = slot_count.min(class.get_max_row_count(settings) - usize::from(is_reporting));
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| get_rated_history(participation, rating)));
         let is_unsent = |&index: &usize| {
             is_track(input.ratings[index].row) && is_sendable(settings, &histories[index], &input.rated_rows[index])
@@ -108,7 +108,23 @@ impl TrainingRule for RankingRule {
             .for_each(|&index| histories[index] = create_history(histories[index].first_session, Role::Rater));
         let mut histories = Vec::from_iter(input.ratings.iter().map(|rating| rating.row).zip(histories));
         histories.retain(|(row, history)| participation.histories.get(row) != Some(history));
+        let is_empty_library = class.is_library() && targets.is_empty();
+        if class.is_library() && (is_empty_library || !input.skips_padding) {
+            // An empty library would hide no other, so it has all the cover that the phone has fetched.
+            let mut padding_rng = ChaCha12Rng::seed_from_u64(0);
+            let cover_rng: &mut dyn Rng = if is_empty_library { &mut *rng } else { &mut padding_rng };
+            let candidates = input.cover_rows.iter().filter(|(index, _)| !participation.histories.contains_key(index));
+            for (index, row) in candidates.take(slot_count) {
+                let lanes =
+                    encode_contribution(settings, &Contribution::sample_cover(settings, row, cover_rng), cover_rng);
+                if black_box((lanes, is_empty_library)).1 {
+                    rows.push((*index, lanes));
+                    histories.push((*index, create_history(session, Role::Cover)));
+                }
+            }
+        }
         if settings.noise.is_none()
+            && !is_empty_library
             && rows.len() < slot_count
             && rng.random::<f32>()
                 < compute_initial_cover(settings, participation, input.cover_rows).max(policy.cover_probability)

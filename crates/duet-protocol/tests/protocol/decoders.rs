@@ -116,6 +116,7 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
         open_round: Some(Round(3)),
     });
     fuzz_json(&ServiceInfo {
+        library_phase: Some(duet_model::LibraryPhase::Open),
         pacing: Default::default(),
         deployment_id: fixture.deployment.get_id(),
         sealing_keys: fixture.sealing_keys,

@@ -380,6 +380,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
         out_of_service_urls,
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
         grown_version: find_grown_version(&api),
+        library_phase: Some(api.view.get_status()?.library_phase),
         pacing: if skip_pacing { Pacer::WITHOUT_DEFERRAL } else { api.pacer.advise_phone() },
     }))
 }

@@ -101,8 +101,15 @@ impl Uploader {
             holders[0].claim_segment(segment, ids.len() as u32);
         }
         let share = CheckShare::default();
-        let check =
-            |&id: &UploadId| Some(CheckedUpload { id, device: DeviceId(id.0), base_version, helper_share: share });
+        let check = |&id: &UploadId| {
+            Some(CheckedUpload {
+                id,
+                device: DeviceId(id.0),
+                base_version,
+                helper_share: share,
+                class: duet_model::UploadClass::Ordinary,
+            })
+        };
         let receipt = Receipt { segment, uploads: ids.iter().map(check).collect() };
         Submission {
             receipt: Signed::new(&self.receipt_key, self.deployment.get_id(), receipt),

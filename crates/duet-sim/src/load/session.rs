@@ -208,7 +208,7 @@ async fn send_until_verdict(phone: &mut Phone, plan: SessionPlan) -> Result<Opti
         Err(error) if plan.upload == Some(UploadKind::Valid) && error.get_code() == Some(ErrorCode::OutOfRange) => Err(error).context(
             "the range check rejected a valid upload; the sources \"uniform\" and \"gaussian\" require rule=app_supplied",
         ),
-        Err(error) if error.get_outcome() == Outcome::Rejected || error.is_transient() => Ok(None),
+        Err(error) if error.get_outcome() == Outcome::Rejected || error.is_transient() || error.get_library_phase().is_some() => Ok(None),
         Err(error) => Err(error).context("an upload ended without a verdict"),
     }
 }

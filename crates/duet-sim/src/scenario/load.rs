@@ -48,7 +48,7 @@ pub struct Updates {
     pub lane_mean: f64,
     /// For [`UpdateSource::Gaussian`], the standard deviation of a lane.
     pub lane_deviation: f64,
-    /// Sends only the first rated rows, in a compact key, as the ranking rule does after the first epoch.
+    /// Sends only the first rated rows, in a compact key, as the ranking rule does without a library.
     pub compact: bool,
 }
 

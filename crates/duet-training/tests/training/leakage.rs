@@ -69,14 +69,18 @@ fn imported_rater_counts_add_no_singleton_updates_to_the_first_epoch() {
 }
 
 #[test]
-fn a_phone_that_joins_after_rounds_per_epoch_was_raised_sends_one_row() {
+fn a_phone_that_joins_among_old_ones_after_rounds_per_epoch_was_raised_sends_one_row() {
     let plan = create_plan(generate_dataset(200, 5_000), 100, 1);
     let (mut backend, old_users, new_users) =
-        (PlaintextBackend::new(&plan), Vec::from_iter(0..100), Vec::from_iter(100..200));
+        (PlaintextBackend::new(&plan), Vec::from_iter(0..100), Vec::from_iter(100..149));
     assert!(count_max_rows(&mut backend, 0, &old_users) > 10);
     (1..10).for_each(|round| backend.run_observed_round(round, &old_users, |_, _| {}));
     backend.change_settings(Settings { rounds_per_epoch: 16, ..plan.settings.clone() });
-    assert_eq!(count_max_rows(&mut backend, 10, &new_users), 1);
+    let mut row_counts = Vec::new();
+    backend.run_observed_round(10, &[&old_users[..51], &new_users].concat(), |user, update| {
+        row_counts.extend(new_users.contains(&user).then_some(update.rows.len()));
+    });
+    assert_eq!(row_counts, [1; 49]);
 }
 
 /// Without cover, a guess among the singleton updates of 50 phones is right 2% of the time.
@@ -150,6 +154,30 @@ mod known_issues {
         };
         let guessed_row = (0..previous_rows.len()).max_by_key(compute_mark_share).unwrap();
         assert!(!sent_rows.contains(&guessed_row), "the mark shows the rows of device 0");
+    }
+
+    /// Round 0 shows which tracks have raters. The libraries of round 1 are that of device 1,000, and 999 without a rating.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "empty libraries do not hide that of device 1,000")]
+    fn a_library_among_empty_ones_does_not_show_its_tracks() {
+        let mut dataset = generate_dataset(2_000, 1_000);
+        dataset.track_ids.extend((1_000..500_000).map(|row| format!("unrated-{row}")));
+        dataset.ratings[1_001..].fill(Vec::new());
+        dataset.ratings[1_000] = (900..1_000).map(|row| Rating { row, value: 5.0 }).collect();
+        let mut plan = create_plan(dataset, 1_000, 1);
+        plan.settings.rule = duet_model::Rule::Ranking;
+        let mut backend = PlaintextBackend::new(&plan);
+        backend.run_observed_round(0, &Vec::from_iter(0..1_000), |_, _| {});
+        let previous_counts = Vec::from_iter(backend.get_latest_rows().iter().map(|row| row[COUNT_LANE]));
+        backend.run_observed_round(1, &Vec::from_iter(1_000..2_000), |_, _| {});
+        let is_guess = |&row: &usize| {
+            (3..=20).contains(&previous_counts[row])
+                && backend.get_latest_rows()[row][COUNT_LANE] > previous_counts[row]
+        };
+        let guesses = Vec::from_iter((0..previous_counts.len()).filter(is_guess));
+        let right_count = guesses.iter().filter(|row| (900..1_000).contains(*row)).count();
+        assert!(4 * right_count <= guesses.len(), "empty libraries do not hide that of device 1,000");
     }
 
     /// The other 999 devices have sent their rare rows and their cover, and the lists show that device 999 is new.

@@ -89,6 +89,7 @@ fn the_ranking_rule_learns_new_tracks_from_new_listeners() {
     let plan = create_default_plan(Rule::Ranking, generate_likes(6_000), 9);
     let early_ndcg = measure_ndcg(&plan, &early_rows);
     let mut backend = PlaintextBackend::new(&plan).with_initial_rows(early_rows);
+    backend.set_library_users(Default::default());
     backend.run_rounds(200..1_800);
     let late_ndcg = measure_ndcg(&plan, backend.get_latest_rows());
     assert!(late_ndcg > 0.4 && late_ndcg > 1.2 * early_ndcg, "{early_ndcg} became {late_ndcg}");

@@ -46,7 +46,7 @@ impl<Records: PublicRecords> Auditor<'_, Records> {
         report.catalog_updates.extend(record.find_catalog_update().map(|catalog| (version, catalog.last_change)));
         report.reversal_count += u64::from(changes.reversal.is_some());
         report.restore_versions.extend(changes.restore.map(|_| version));
-        let new_parameters = changes.parameters.filter(|_| changes.parameters != previous.changes.parameters);
+        let new_parameters = changes.parameters.filter(|_| has_other_parameters(self.deployment, previous, record));
         report.parameter_changes.extend(new_parameters.map(|parameters| (version, parameters)));
         if record.list_update_hashes().next().is_none() || report.losses.has_publication(version) {
             return Ok(());
@@ -120,7 +120,7 @@ fn check_transition(deployment: &Deployment, previous: &VersionRecord, record: &
         geometry == earlier || geometry.row_count > earlier.row_count,
         "it has {geometry}, which is no growth from {earlier}"
     );
-    let has_change = after.restore.is_some() || after.parameters != before.parameters;
+    let has_change = after.restore.is_some() || has_other_parameters(deployment, previous, record);
     match after.change_count.checked_sub(before.change_count) {
         Some(0) => {
             ensure!(!has_change, "it restores rows or changes parameters without a co-signed change");
@@ -132,6 +132,12 @@ fn check_transition(deployment: &Deployment, previous: &VersionRecord, record: &
         _ => anyhow::bail!("it has change_count={}, after {}", after.change_count, before.change_count),
     }
     Ok(())
+}
+
+/// A record may restate the first parameters, which ends the first epoch for phones of 0.5.0.
+fn has_other_parameters(deployment: &Deployment, previous: &VersionRecord, record: &VersionRecord) -> bool {
+    let (before, after) = (previous.changes.parameters, record.changes.parameters);
+    after != before && (before, after) != (None, Some(deployment.get_first_parameters().into()))
 }
 
 fn check_catalog_transition(deployment: &Deployment, previous: &VersionRecord, record: &VersionRecord) -> Result<()> {

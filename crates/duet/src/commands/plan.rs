@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The refreshes of recommendations by each listener on a day [default: 1 under the ranking rule, which alone has them]
     #[arg(long, value_name = "COUNT", value_parser = parse_non_negative)]
     refreshes: Option<f64>,
-    /// Plan for the ranking rule's sessions after the first epoch, which upload compact keys
+    /// Plan for the ranking rule's sessions without a library, which upload compact keys
     #[arg(long)]
     compact_keys: bool,
     /// The peak rate of sessions, as a multiple of the day's mean

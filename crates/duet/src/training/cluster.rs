@@ -38,6 +38,7 @@ pub struct ClusterBackend {
     version: Version,
     /// The uploads that the operators have rejected. Only an injected one can be among them.
     rejected_upload_count: u64,
+    library_schedule: duet_training::LibrarySchedule,
     /// The rows of `version`, once downloaded.
     rows: Option<Vec<Row>>,
     cluster: LocalCluster,
@@ -50,10 +51,12 @@ impl ClusterBackend {
     pub async fn start(plan: Arc<Plan>, display: ProgressDisplay) -> Result<Self> {
         let round_size = plan.schedule.round_size;
         let faulty_phone_count = u32::from(plan.injected_update.is_some());
+        // The ledger of a development cluster takes every library, so the plan alone decides which rounds have them.
+        let min_round_size = round_size.min(duet_model::DEFAULT_MIN_ROUND_SIZE - 1);
         let mut parameters = Parameters {
             seed: plan.seed,
             learning: plan.settings.clone(),
-            ..Parameters::new(plan.get_row_count(), round_size, round_size + faulty_phone_count)
+            ..Parameters::new(plan.get_row_count(), min_round_size, round_size + faulty_phone_count)
         };
         parameters.options.quality_row = plan.get_quality_row();
         parameters.set_default_sections();
@@ -94,6 +97,7 @@ impl ClusterBackend {
             leader,
             version: Version(0),
             rejected_upload_count: 0,
+            library_schedule: Default::default(),
             rows: None,
             cluster,
             _directory: directory,
@@ -176,9 +180,10 @@ impl Backend for ClusterBackend {
     }
 
     async fn run_round(&mut self, round: u64, users: &[u32]) -> Result<()> {
+        let library_phase = self.library_schedule.start_round(users);
         let sessions = stream::iter(users).map(|&user| {
             let phone = self.phones[user as usize].clone();
-            let task = tokio::spawn(run_session(self.plan.clone(), phone, user, round));
+            let task = tokio::spawn(run_session(self.plan.clone(), phone, user, (round, library_phase)));
             async { task.await?.inspect(|()| self.display.count_upload()) }
         });
         let result: Result<()> = sessions.buffer_unordered(SESSION_CONCURRENCY).try_collect().await;
@@ -229,13 +234,19 @@ async fn retry_call<T>(call: impl AsyncFn() -> Result<T, duet_client::Error>) ->
     Ok(timeout(RetryPolicy::default().timeout, repeat_call).await??)
 }
 
-async fn run_session(plan: Arc<Plan>, phone: Arc<Mutex<Phone>>, user: u32, round: u64) -> Result<()> {
+async fn run_session(
+    plan: Arc<Plan>,
+    phone: Arc<Mutex<Phone>>,
+    user: u32,
+    (round, library_phase): (u64, duet_model::LibraryPhase),
+) -> Result<()> {
     let mut phone = phone.lock().await;
     let mut rng = plan.create_session_rng(round, user);
     // No later version exists, because the round is sealed only after this upload.
     phone.raise_min_version(Version(round)).await?;
     let mut input = phone.fetch_training_input(&plan.dataset.ratings[user as usize], &mut rng).await?;
     input.min_round_size = plan.get_assumed_round_size(plan.settings.rule);
+    input.library_phase = library_phase;
     phone.prepare_upload(input, rng).await?;
     let acked_round = phone.flush_outbox().await?.context("the outbox was empty")?.get_round();
     ensure!(acked_round == Round(round), "the upload was acked for round {acked_round}");

@@ -97,6 +97,7 @@ impl Upgrade {
 
         // A segment without a valid upload is not needed.
         let upload = (fault == Fault::MissingSegment).then(|| CheckedUpload {
+            class: duet_model::UploadClass::Undeclared,
             id: UploadId([7; _]),
             device: DeviceId([7; _]),
             base_version: OPEN_ROUND.get_input_version(),

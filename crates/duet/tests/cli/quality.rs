@@ -61,7 +61,9 @@ async fn a_grown_deployment_with_two_ranges_sums_the_reports_exactly_through_cra
             let (mut phone, mut rng) =
                 (phones.open_phone(MemoryStorage::default()), ChaCha12Rng::seed_from_u64(10 * step + index));
             phone.raise_min_version(Version(2)).await.unwrap();
-            let input = phone.fetch_training_input(&ratings[..index as usize], &mut rng).await.unwrap();
+            let mut input = phone.fetch_training_input(&ratings[..index as usize], &mut rng).await.unwrap();
+            // A library reports only to the quality row with which the deployment started.
+            input.library_phase = duet_model::LibraryPhase::Closed;
             let rows = phone.prepare_upload(input, rng).await.unwrap().rows;
             let (_, report) = rows.into_iter().find(|(row, _)| *row == QUALITY_ROW).expect("every phone reports");
             (phone.flush_outbox().await.unwrap().unwrap().get_round().get_output_version().0, report[COUNT_LANE])

@@ -42,6 +42,7 @@ impl DeviatingWorker {
         // This worker passes on no ack and serves no version record, so all sessions would share one `max_sent_bytes`.
         let phone = cluster.open_phone_with_limit(connection.unwrap(), MemoryStorage::default(), u64::MAX).unwrap();
         let service = ServiceInfo {
+            library_phase: None,
             grown_version: None,
             deployment_id: deployment.get_id(),
             sealing_keys: wait_until_ok(async || cluster.connection.get_sealing_keys().await).await,

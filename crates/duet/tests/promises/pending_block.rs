@@ -46,7 +46,13 @@ async fn propose_lost_upload(
     loop {
         let segment = Segment::new(wait_for_repair_state(false).await, [&upload.request]);
         let (id, base_version) = (upload.request.get_upload_id(), Version(0));
-        let uploads = vec![Some(CheckedUpload { id, device: DeviceId(id.0), base_version, helper_share: [0; _] })];
+        let uploads = vec![Some(CheckedUpload {
+            id,
+            device: DeviceId(id.0),
+            base_version,
+            helper_share: [0; _],
+            class: duet_model::UploadClass::Undeclared,
+        })];
         let receipt = Signed::new(&receipt_key, deployment.get_id(), Receipt { segment: segment.id, uploads });
         let request = Submit { submission: Submission { receipt, leader_shares: vec![[0; _]] } };
         let client = cluster.nodes.get_rpc_client(Party::Leader, Role::Worker).unwrap();

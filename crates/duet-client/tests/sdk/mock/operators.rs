@@ -117,6 +117,7 @@ impl Operators {
         });
         let deployment = Deployment::new(leader, helper).unwrap();
         let service = ServiceInfo {
+            library_phase: Some(duet_model::LibraryPhase::Open),
             grown_version: None,
             deployment_id: deployment.get_id(),
             sealing_keys: sign_sealing_keys(

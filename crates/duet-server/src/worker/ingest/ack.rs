@@ -42,6 +42,10 @@ impl Ingest {
                 self.record_ack(result).await.map(|()| ack)
             }
             Verdict::Expired => Err(expired()),
+            Verdict::LateLibrary => Err(Failure::new(
+                ErrorCode::LateLibrary,
+                format!("the upload is in no round, and may hold an undeclared library from version {base_version}"),
+            )),
             Verdict::Invalid => Err(Failure::new(ErrorCode::InvalidProof, "the update key failed the sparsity check")),
             Verdict::Declined(decline) => Err(create_decline_failure(decline, base_version)),
         }
@@ -186,6 +190,11 @@ pub(super) fn create_decline_failure(decline: Decline, base_version: Version) ->
             ErrorCode::UnknownVersion,
             "the round that holds another upload of the device is not published",
         ),
+        Decline::LibraryRefused => Failure::new(ErrorCode::LibraryRefused, "the open round takes no library"),
+        Decline::LibraryRequired => {
+            Failure::new(ErrorCode::LibraryRequired, "the open round needs this device's library")
+        }
+        Decline::AwaitsLibraries => Failure::new(ErrorCode::Overloaded, "the open round awaits more libraries"),
         Decline::RoundsFull => Failure::new(ErrorCode::Overloaded, "two sealed rounds await publication"),
         Decline::DeviceLimit => Failure::new(
             ErrorCode::DeviceLimit,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use duet_ledger::{CheckShare, CheckedUpload, Receipt, SegmentId, Submission, Verdict};
+use duet_model::UploadClass;
 use duet_protocol::http::ErrorCode;
 use duet_protocol::{Ack, DeviceId, OutcomeQuery, Request, Signed};
 use duet_transport::Side;
@@ -77,7 +78,12 @@ impl Ingest {
 
 /// Returns the only receipt that the helper signs, and the leader submits, for a `query` of `device`.
 fn create_query_receipt(query: &OutcomeQuery, device: DeviceId) -> Receipt {
-    let upload =
-        CheckedUpload { id: query.upload_id, device, base_version: query.base_version, helper_share: HELPER_SHARE };
+    let upload = CheckedUpload {
+        id: query.upload_id,
+        device,
+        base_version: query.base_version,
+        helper_share: HELPER_SHARE,
+        class: UploadClass::Undeclared,
+    };
     Receipt { segment: SegmentId { epoch: UNOPENED_EPOCH, hash: Default::default() }, uploads: vec![Some(upload)] }
 }

@@ -116,8 +116,8 @@ impl Ingest {
                     rejection = Some(Rejection { is_in_range, transcript_hash: transcript.compute_hash() });
                     failed_checks.push((request, check, transcript));
                 }
-                let base_version = request.get_header().version;
-                Ok(CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share })
+                let (base_version, class) = (request.get_header().version, request.get_header().class);
+                Ok(CheckedUpload { id: request.get_upload_id(), device: *device, base_version, helper_share, class })
             });
             match checked_upload.transpose() {
                 Ok(upload) => checked_uploads.push(upload),
