@@ -4,9 +4,13 @@ use duet_client::{Error, ErrorCode, MemoryStorage, Phone, Rating, Storage, Versi
 use duet_config::PARTIES;
 use duet_local::NodeRole;
 use duet_model::{COUNT_LANE, Rule};
-use duet_protocol::{OutcomeQuery, Party};
+use duet_protocol::http::LAST_LISTING_PATH;
+use duet_protocol::{
+    LastListing, ListingQuery, OutcomeQuery, Party, Round, SignedListing, decode, encode, select_token,
+};
 use rand::SeedableRng;
 
+use crate::raw_http::RawRequest;
 use crate::support::{TestCluster, wait_until_ok};
 
 const MAX_STALENESS: u32 = 2;
@@ -119,6 +123,22 @@ async fn an_old_outbox_expires_once_another_upload_of_its_subject_is_published()
     assert_eq!(old_phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
     assert_eq!(query_expiry(&old_phone, &query).await, None);
     assert_eq!(run_sessions(&cluster, &mut old_phone, &RATINGS, 2).await, [1; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_phone_of_0_5_0_gets_its_listing_without_a_name() {
+    let cluster = start_cluster(1).await;
+    let mut phone = open_phone(&cluster, &MemoryStorage::default());
+    run_sessions(&cluster, &mut phone, &RATINGS, 1).await;
+    let (token, query) = (phone.get_token().unwrap(), encode(&ListingQuery { min_round: Round(0) }));
+    let read_listing = async || {
+        let mut request = RawRequest::start_post(&cluster, LAST_LISTING_PATH, token, query.len()).await;
+        request.write(&query).await;
+        decode::<Option<SignedListing>>(&request.read_response().await.1)
+    };
+    let signed = wait_until_ok(read_listing).await.unwrap();
+    let listing = signed.verify(cluster.nodes.get_deployment(), select_token(token, Party::Helper)).unwrap();
+    assert_eq!(listing, LastListing { round: Round(0), upload_count: 1 });
 }
 
 #[tokio::test(flavor = "multi_thread")]
