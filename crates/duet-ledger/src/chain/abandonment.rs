@@ -240,6 +240,10 @@ impl Execution<'_> {
         let latest = later_model.as_ref().map(SignedModel::get_record);
         let latest = latest.or(self.chain.get_latest_version().map(|signed| &signed.record));
         self.discard_published_changes(latest);
+        // An empty ledger cannot tell whether the deployment was upgraded, so the operators state their retention again.
+        if self.summary.rules >= Rules::V5 && height == 0 && !self.parameters.options.has_retention() {
+            self.summary.extension_v4.retention = None;
+        }
         later_model.iter().for_each(|model| self.resume_from_model(model));
         let first_round = self.summary.counters.get_oldest_unpublished_round();
         self.record_loss(first_round, Loss::Blocks { height, next_version, acked_height: block.height });

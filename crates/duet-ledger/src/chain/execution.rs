@@ -216,10 +216,11 @@ impl Execution<'_> {
     }
 
     /// Returns whether an upload or a catalog update was listed, a round was sealed or published, or data was abandoned.
-    /// Version 0 is the same in every chain.
+    /// From [`Rules::V5`] on an agreed change counts too. Version 0 is the same in every chain.
     fn has_changed_rounds(&self) -> bool {
         !self.delta.batches.is_empty()
             || self.delta.abandonment.is_some()
+            || self.has_rules(Rules::V5) && self.delta.summary.extension.changes.count != self.chain.get_change_count()
             || self.delta.summary.extension_v4.catalog.count != self.chain.get_catalog_update_count()
             || self.delta.summary.counters.open_round != self.chain.get_open_round()
             || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))

@@ -72,8 +72,7 @@ struct Index {
 impl Chain {
     /// Returns a chain without blocks.
     pub fn new(deployment: Arc<Deployment>, policy: &Policy) -> Self {
-        let retention =
-            Retention::new(policy.legacy_retention.unwrap_or_default(), deployment.get_parameters().max_staleness);
+        let retention = Retention::new(policy.legacy_retention, deployment.get_parameters().max_staleness);
         Self { deployment, retention, state: Checkpoint::default(), index: Index::default() }
     }
 

@@ -27,7 +27,7 @@ fn abandon_blobs(pair: &mut LedgerPair, blobs: impl IntoIterator<Item = BlobId>)
 }
 
 /// Returns the abandonment of what `lost` holds, as its workers would know it.
-fn create_block_abandonment(lost: &Chain) -> CosignedChange {
+pub fn create_block_abandonment(lost: &Chain) -> CosignedChange {
     let (latest, block) = (lost.get_latest_version().unwrap(), lost.get_acked_blocks().get_latest().unwrap());
     let model = SignedModel::new(latest.clone(), lost.get_manifest(latest.record.version).unwrap().clone());
     let end_round = Round(latest.record.version.0 + 2);
@@ -226,12 +226,53 @@ fn an_old_or_empty_ledger_continues_from_the_latest_version_of_the_lost_blocks()
     }
 }
 
+#[test]
+fn a_change_that_the_old_ledger_holds_is_applied_once_after_lost_blocks() {
+    for (has_open_upload, lost_version_count) in [(false, 0), (false, 1), (true, 0), (true, 1), (true, 2)] {
+        let mut lost = create_pair(2);
+        if has_open_upload {
+            submit_separately(&mut lost, [0], 0);
+        }
+        let change = create_size_change(&lost, 2, 50);
+        assert!(commit_change(&mut lost, change));
+        let mut pair = lost.clone();
+        if has_open_upload {
+            submit_separately(&mut lost, [1], 0);
+        }
+        (0..lost_version_count).for_each(|_| lost.publish_version());
+        let mut change = create_block_abandonment(lost.get_chain());
+        if let CosignedChange::Abandon(abandonment) = &mut change
+            && let Abandonment::Blocks(blocks) = &mut **abandonment
+        {
+            // A later block than all of `lost` has acked an upload.
+            blocks.block.height = 1000;
+        }
+        assert!(commit_change(&mut pair, change));
+        while pair.get_chain().get_open_round().0 >= pair.get_chain().get_next_version().0 {
+            pair.publish_version();
+        }
+        let changes = &pair.get_chain().get_latest_version().unwrap().record.changes;
+        assert_eq!((changes.change_count, changes.parameters.map(|changed| changed.max_round_size)), (1, Some(50)));
+        assert_eq!(pair.get_chain().get_parameters().max_round_size, 50);
+    }
+}
+
+#[test]
+fn a_ledger_from_before_an_agreed_change_lacks_an_acked_block() {
+    let mut pair = create_pair(2);
+    submit_separately(&mut pair, [0], 0);
+    let backup = pair.get_chain().clone();
+    assert!(commit_change(&mut pair, create_restore()));
+    assert!(!backup.covers_block(pair.get_chain().get_acked_blocks().get_latest().unwrap()));
+}
+
 /// What the operators may have summed and the phones may have been told, on any branch.
 #[derive(Default)]
 struct Disclosures {
     summed_lists: BTreeMap<Round, Vec<UploadId>>,
     summed_rounds: BTreeMap<UploadId, Round>,
     acks: BTreeMap<Round, BTreeMap<UploadId, Version>>,
+    previewed_losses: Vec<(Version, Loss)>,
     checked_version: Version,
     void_count: usize,
 }
@@ -278,6 +319,9 @@ impl Disclosures {
             };
             let named_count: usize = record.losses.iter().map(count_lost).sum();
             assert!(acks.filter(|id| !list.contains(id)).count() <= named_count, "an acked upload vanishes unnamed");
+            for loss in record.losses.iter().filter(|loss| !matches!(loss, Loss::ReplacedShards(..))) {
+                assert!(self.previewed_losses.contains(&(record.version, loss.clone())), "no preview names {loss}");
+            }
             self.void_count += usize::from(record.losses.iter().any(Loss::voids_round));
         }
     }
@@ -314,6 +358,11 @@ fn random_abandonments_sum_no_round_and_no_upload_twice_and_name_every_lost_ack(
                 }
                 _ => None,
             };
+            let preview = change.as_ref().and_then(|change| match change {
+                CosignedChange::Abandon(abandonment) => pair.get_chain().preview_abandonment(abandonment).ok(),
+                _ => None,
+            });
+            disclosures.previewed_losses.extend(preview.into_iter().flatten());
             let body = match change {
                 Some(change) => {
                     BlockBody { agreement: Some(sign_agreement(&pair, change, Party::Helper)), ..pair.create_body() }

@@ -169,3 +169,53 @@ fn an_addition_between_the_approvals_does_not_make_a_track_the_quality_row() {
     pair.publish_version();
     assert!(commit_change(&mut pair, change));
 }
+
+#[test]
+fn an_update_that_the_old_ledger_holds_is_applied_once_after_lost_blocks() {
+    for is_published in [false, true] {
+        let mut lost = create_pair();
+        lost.submit_uploads(&[create_upload(1, 1)]);
+        assert!(commit_update(&mut lost, REMOVAL));
+        let mut pair = lost.clone();
+        lost.fill_round();
+        if is_published {
+            lost.publish_version();
+        }
+        assert!(commit_change(&mut pair, crate::abandonment::create_block_abandonment(lost.get_chain())));
+        (0..2).for_each(|_| pair.publish_version());
+        let chain = pair.get_chain();
+        assert_eq!(chain.get_latest_version().unwrap().record.catalog.map(|catalog| catalog.update_count), Some(1));
+        assert_eq!((chain.get_recent_catalog_updates().len(), chain.get_scheduled_catalog_update()), (1, None));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Returns a ledger from before an addition, after the abandonment of the blocks that agreed on it.
+    fn lose_addition(is_published: bool) -> LedgerPair {
+        let mut pair = create_pair();
+        let mut lost = pair.clone();
+        assert!(commit_update(&mut lost, ADDITION));
+        if is_published {
+            lost.publish_version();
+        }
+        assert!(commit_change(&mut pair, crate::abandonment::create_block_abandonment(lost.get_chain())));
+        (0..2).for_each(|_| pair.publish_version());
+        pair
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the rows are unassigned again")]
+    fn the_rows_of_an_addition_in_lost_blocks_stay_assigned() {
+        assert_eq!(lose_addition(false).get_chain().get_unassigned_rows(), 1600..2000, "the rows are unassigned again");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the input is forgotten")]
+    fn the_input_of_an_addition_that_lost_blocks_have_published_is_remembered() {
+        assert_eq!(lose_addition(true).get_chain().get_recent_catalog_updates().len(), 1, "the input is forgotten");
+    }
+}

@@ -171,3 +171,39 @@ fn a_list_of_the_first_rules_stays_retained_if_release_0_4_0_found_it() {
         assert_eq!(pair.get_chain().get_listed_versions().start, Version(expected_start));
     }
 }
+
+#[test]
+fn a_configuration_that_is_raised_for_the_upgrade_raises_the_logged_policy_and_revives_nothing() {
+    let mut pair = create_pair(Rules::V3, [RetentionPolicy::from_counts(6, 30); 2]);
+    for ledger in [&mut pair.leader, &mut pair.helper] {
+        apply_format_3(ledger, SET_RETENTION, RetentionPolicy::from_counts(2, 30));
+    }
+    pair.complete_rounds(10);
+    commit_inherited_retention(&mut pair, Party::Helper);
+    assert_eq!(list_models(pair.get_chain()), [9, 10]);
+    pair.complete_rounds(5);
+    assert_eq!(list_models(pair.get_chain()), Vec::from_iter(10..=15));
+}
+
+#[test]
+fn the_retention_outlasts_an_abandonment_from_a_ledger_before_the_upgrade_or_an_empty_one() {
+    let inherited = RetentionPolicy::from_counts(3, 30);
+    let mut lost = create_pair(Rules::V3, [inherited; 2]);
+    lost.complete_rounds(2);
+    let (backup, mut empty) = (lost.clone(), lost.clone());
+    let policy = Policy { legacy_retention: Some(inherited), ..Policy::new(2) };
+    [empty.leader, empty.helper] = PARTIES.map(|party| lost.keys.create_ledger(party, &policy));
+    commit_inherited_retention(&mut lost, Party::Helper);
+    let options = ParameterOptions { retained_models: Some(8), ..Default::default() };
+    commit_options(&mut lost, options, Party::Helper);
+    lost.publish_version();
+    for mut pair in [backup, empty] {
+        pair.rules = Rules::LATEST;
+        assert!(crate::changes::commit_change(
+            &mut pair,
+            crate::abandonment::create_block_abandonment(lost.get_chain())
+        ));
+        commit_inherited_retention(&mut pair, Party::Helper);
+        assert_eq!(pair.get_chain().get_retention_policy(), Some(RetentionPolicy::from_counts(8, 30)));
+    }
+}

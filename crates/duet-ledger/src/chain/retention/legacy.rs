@@ -4,7 +4,7 @@
 //! [`InheritedRetention`](crate::InheritedRetention).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_protocol::Version;
+use duet_protocol::{Round, Version};
 
 use super::policy::RetentionPolicy;
 use super::state::RetentionState;
@@ -25,14 +25,21 @@ pub(crate) struct RetentionRecord {
 }
 
 impl RetentionRecord {
-    /// Returns what this operator retains of `state`. `configured_policy` stands in for a policy that was not logged.
+    /// Returns what this operator retains of `state`. `configured_policy` stands in for a policy that was not logged, and
+    /// raises one that was.
     pub(super) fn derive_state(
         &self,
-        configured_policy: RetentionPolicy,
+        configured_policy: Option<RetentionPolicy>,
         max_staleness: u32,
         state: &Checkpoint,
     ) -> RetentionState {
-        let policy = self.policy.unwrap_or(configured_policy);
+        let policy = self.policy.or(configured_policy).unwrap_or_default();
+        if state.summary.extension_v4.losses.first_listed_round > Round(0) {
+            // The lost blocks went past the upgrade, so their last record has the values that were changed since.
+            let options = state.summary.extension.changes.parameters.map(|changed| changed.options).unwrap_or_default();
+            let policy = policy.unite_with(configured_policy.unwrap_or(policy)).apply_options(options);
+            return RetentionState { policy, undeleted: self.undeleted.clone() };
+        }
         // The releases of the first rules, which marked no hours, deleted all but the latest `retained_lists` lists.
         let first_marked = state.hour_marks.first().map_or(state.summary.counters.next_version, |mark| mark.version);
         let mut deleted_end = Version(first_marked.0.saturating_sub(count_recent_lists(policy, max_staleness)));
@@ -42,6 +49,11 @@ impl RetentionRecord {
         }
         let mut undeleted = self.undeleted.clone();
         undeleted.first_listed_version = undeleted.first_listed_version.max(deleted_end);
-        RetentionState { policy, undeleted }
+        let mut retention = RetentionState { policy, undeleted };
+        if let Some(raised) = configured_policy.map(|other| policy.unite_with(other)).filter(|raised| *raised != policy)
+        {
+            retention.apply_options(raised.into(), max_staleness, state);
+        }
+        retention
     }
 }

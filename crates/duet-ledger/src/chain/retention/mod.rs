@@ -39,7 +39,7 @@ pub struct RetainedModel {
 #[derive(Clone)]
 pub(super) struct Retention {
     /// See [`Policy::legacy_retention`](crate::Policy::legacy_retention).
-    configured_policy: RetentionPolicy,
+    configured_policy: Option<RetentionPolicy>,
     max_staleness: u32,
     legacy: RetentionRecord,
     /// The versions that are listed, and whose blobs must have copies.
@@ -50,7 +50,7 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub(super) fn new(configured_policy: RetentionPolicy, max_staleness: u32) -> Self {
+    pub(super) fn new(configured_policy: Option<RetentionPolicy>, max_staleness: u32) -> Self {
         let (legacy, kept, held) = Default::default();
         Self { configured_policy, max_staleness, legacy, kept, held }
     }
