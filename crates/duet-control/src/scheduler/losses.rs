@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use duet_ledger::{Abandonment, BlobId, Chain, LostFiles};
-use duet_protocol::{Digest, FileGroup, Round, Version};
+use duet_protocol::{Digest, FileGroup, Round, UpdateOrigin, Version};
 
 use super::Scheduler;
+use crate::BaseShard;
 
 /// The restores that must fail after a copy is reported as damaged. The first may have started before the report.
 const RECONSTRUCTION_ATTEMPT_COUNT: u32 = 2;
@@ -35,14 +36,54 @@ impl Scheduler {
             // Under load, the reports of the latest segments are still on their way.
             BlobId::Segment(_) => self.storage.count_repair_attempts(blob) > 0,
             BlobId::List { round, .. } => chain.derive_list(*round).is_none(),
-            // The first attempt, which has ended when the second starts, also searches the serving tables.
-            BlobId::ServingShard { .. } => self.storage.count_repair_attempts(blob) > 1,
+            // The first attempt, which has ended when the second starts, also searches the serving tables and tries a rebuild.
+            BlobId::ServingShard { .. } | BlobId::UpdatePart { origin: UpdateOrigin::Reversal(_), .. } => {
+                self.storage.count_repair_attempts(blob) > 1
+            }
             _ => true,
         };
         // The last scan has counted the blobs without a copy, and most calls find none.
         let blobs = (self.storage.sum_deficits().unavailable_count > 0).then(|| chain.list_required_blobs());
         let versions = chain.list_record_gaps().into_iter().flat_map(|gap| gap.start.0..gap.end.0);
         LostFiles::new(blobs.into_iter().flatten().filter(is_lost), versions.map(Version))
+    }
+
+    /// Returns the inputs of the shard `index` of the published `version` as far as the records show them, and the hash of its
+    /// exact rows. They do not show those of a growth, a replacement or an upgrade, so the result's hash must be verified.
+    pub fn derive_rebuild_inputs(chain: &Chain, version: Version, index: u32) -> Option<(BaseShard, Digest)> {
+        let (round, deployment) = (version.get_source_round()?, chain.get_deployment());
+        let versions = [round.get_input_version(), version];
+        let [previous, record] = versions.map(|version| chain.get_version(version).map(|signed| &signed.record));
+        let [previous_manifest, manifest] = versions.map(|version| chain.get_manifest(version));
+        let (record, previous_manifest) = (record?, previous_manifest?);
+        let [parameters, next_parameters] =
+            [previous?, record].map(|record| deployment.get_parameters().apply_changes(record.changes.parameters));
+        let mut updates = chain.get_operator_updates(version).into_iter().flat_map(|updates| updates.iter());
+        let base = BaseShard {
+            catalog_rows: parameters.catalog_rows,
+            hash: *previous_manifest.shards.get(index as usize)?,
+            serving_hash: previous_manifest.serving_shards.get(index as usize).copied(),
+            list_hash: record.list.hash,
+            upload_count: record.list.upload_count,
+            rule: parameters.learning.rule,
+            next_rule: next_parameters.learning.rule,
+            rounds_per_epoch: parameters.learning.rounds_per_epoch,
+            checks_every_row: chain.is_round_fully_checked(round),
+            has_unchecked_uploads: false,
+            previous_assigned_row_count: previous?.get_unassigned_rows(deployment).start,
+            reversal_hash: previous_manifest.reversal_parts.get(&index).copied(),
+            replacement: None,
+            update: updates.find_map(|update| match update.origin {
+                UpdateOrigin::Reversal(_) => None,
+                origin => Some((origin, *update.parts.get(&index)?)),
+            }),
+            assignment: deployment.get_row_assignment(
+                record.changes.parameters,
+                record.catalog.map_or(0, |catalog| catalog.added_row_end),
+            ),
+        };
+        let hash = *manifest?.shards.get(index as usize)?;
+        (parameters.get_geometry() == next_parameters.get_geometry()).then_some((base, hash))
     }
 
     /// Returns the first round that cannot have an upload, if `version` or the successor of a released round is the latest.

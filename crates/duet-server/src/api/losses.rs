@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_control::BaseShard;
 use duet_ledger::{Abandonment, AckedBlock, FileId, LostBlocks, LostFiles, SignedModel};
-use duet_protocol::{Loss, Round, Version};
+use duet_protocol::{Digest, Loss, Round, Version};
 
 use super::method::{ADMIN, PEER_COORDINATOR, WORKER, define_methods};
 
@@ -16,6 +17,8 @@ define_methods! {
     Primary PreviewAbandonment { abandonment: Abandonment } -> Vec<(Version, Loss)>, callers: [ADMIN], bulk: true;
     /// Returns what this operator's running nodes lack.
     Primary GetLossReport {} -> LossReport, callers: [PEER_COORDINATOR], bulk: true;
+    /// Returns the inputs from which the shard `index` of the published `version` was built, and the hash of its exact rows.
+    Primary GetRebuildInputs { version: Version, index: u32 } -> Option<(BaseShard, Digest)>, callers: [WORKER];
     /// Returns whether both operators have abandoned a file.
     Primary IsFileAbandoned { file: FileId } -> bool, callers: [WORKER, ADMIN];
 }

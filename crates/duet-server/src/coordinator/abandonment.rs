@@ -5,17 +5,26 @@ mod later_model;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_control::TIMING;
+use duet_control::{BaseShard, Scheduler, TIMING};
 use duet_ledger::{Abandonment, Approval, BlockBody, Command, LostBlocks, LostFiles, SignedModel};
-use duet_protocol::{FileGroup, Loss, Version};
+use duet_protocol::{Digest, FileGroup, Loss, Version};
 
 pub(super) use self::later_model::LaterModel;
 use super::term::PrimaryState;
-use crate::api::{FindLostData, GetLossReport, IsFileAbandoned, LossReport, LostData, PreviewAbandonment};
+use crate::api::{
+    FindLostData, GetLossReport, GetRebuildInputs, IsFileAbandoned, LossReport, LostData, PreviewAbandonment,
+};
 
 impl PrimaryState {
     pub(super) async fn handle_is_file_abandoned(self: Arc<Self>, request: IsFileAbandoned) -> Result<bool> {
         Ok(self.coordinator.read_chain(|chain| chain.is_file_abandoned(request.file)))
+    }
+
+    pub(super) async fn handle_get_rebuild_inputs(
+        self: Arc<Self>,
+        request: GetRebuildInputs,
+    ) -> Result<Option<(BaseShard, Digest)>> {
+        Ok(self.coordinator.read_chain(|chain| Scheduler::derive_rebuild_inputs(chain, request.version, request.index)))
     }
 
     pub(super) async fn handle_get_loss_report(self: Arc<Self>, _: GetLossReport) -> Result<LossReport> {

@@ -10,6 +10,7 @@ use duet_control::{
     WorkerLoad, WorkerState,
 };
 use duet_io::Backoff;
+use duet_ledger::BlobId;
 use duet_protocol::{Party, Version};
 use duet_transport::{Client, Side};
 use parking_lot::Mutex;
@@ -251,7 +252,7 @@ impl PrimarySession {
 
     async fn run_task(self: Arc<Self>, task: Task, growth: Option<Arc<GrowthInputs>>) {
         let result = match task {
-            Task::Restore(id) => self.loader.restore_blob(id).await,
+            Task::Restore(id) => self.restore_blob(id).await,
             Task::DeleteSurplus(id) => self.storage.delete_surplus_copy(id).await,
             Task::Build { version, index, base } => self.aggregator.run_build((version, index), base, growth).await,
         };
@@ -259,6 +260,16 @@ impl PrimarySession {
             tracing::warn!(?task, error = format!("{error:#}"), "a task failed");
         }
         self.events.push(Event::TaskEnded(task), true);
+    }
+
+    /// Copies the blob `id` to this worker's disk, or else computes it again.
+    async fn restore_blob(&self, id: BlobId) -> Result<()> {
+        let Err(error) = self.loader.restore_blob(id).await else { return Ok(()) };
+        match self.aggregator.rebuilder.rebuild_blob(id).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(error),
+            Err(cause) => Err(cause.context(format!("{error:#}; its rebuild failed"))),
+        }
     }
 
     fn set_plan(&self, plan: Arc<ReducePlan>) {

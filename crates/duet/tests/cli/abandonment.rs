@@ -260,7 +260,8 @@ async fn the_removed_tracks_of_a_lost_shard_stay_removed() {
     for (prefixes, needs_list) in [
         (&["shard-2-0-"][..], false),
         (&["shard-2-0-", "serving-2-0-"], false),
-        (&["shard-2-0-", "serving-2-0-", "serving-1-0-"], true),
+        // Without version 0, the serving shard of version 1 cannot be rebuilt.
+        (&["shard-2-0-", "serving-2-0-", "serving-1-0-", "shard-0-0-"], true),
     ] {
         let (directory, cluster) = start_cluster(|_| {}).await;
         let (directory, phones) = (directory.path(), open_phones(directory.path()));
@@ -269,7 +270,7 @@ async fn the_removed_tracks_of_a_lost_shard_stay_removed() {
         }
         wait_for_version(&cluster, 2).await;
         delete_copies(&cluster, prefixes);
-        wait_for_output(directory, "abandon", "Lost: shards 0 of version 2").await;
+        wait_for_output(directory, "abandon", "shards 0 of version 2").await;
         let mut command = String::from("abandon --approve");
         if needs_list {
             assert_failure(directory, "abandon --approve --config leader/duet.toml", "give --removed-rows-file").await;

@@ -216,7 +216,10 @@ impl Builder {
         let base_id = BlobId::Shard { version: round.get_input_version(), index, hash: base.hash };
         let base_bytes = (self.storage.uses_deltas() && base.replacement.is_none()).then(|| inputs.get_base_bytes());
         let compute = move |updater: &ShardUpdater| {
-            let shard = updater.compute_shard((index, base.next_rule), inputs, history, verifier.as_ref())?;
+            // A round without uploads has no `verifier`.
+            let mut changes = verifier.iter().flat_map(ShardVerifier::list_changes);
+            let get_change = |_: &_| changes.next().unwrap_or([0; _]);
+            let shard = updater.compute_shard((index, base.next_rule), inputs, history, get_change)?;
             let (id, bytes) = &shard.blobs[0];
             let delta =
                 base_bytes.and_then(|base| encode_delta((*id, bytes), (base_id, &base), bytes.len() / ROW_BYTES));

@@ -38,7 +38,7 @@ pub(super) async fn grow_shard(
             updater.load_inputs(round, source_index, base)
         )?;
         let append = move |updater: &ShardUpdater| {
-            let source = updater.compute_shard((source_index, rule), source_inputs, history, None)?;
+            let source = updater.compute_shard((source_index, rule), source_inputs, history, |_| [0; _])?;
             shard.append_rows(
                 (geometry, index),
                 (updater.identity.deployment.get_geometry(), source_index),

@@ -23,6 +23,7 @@ mod further_passes;
 mod growth;
 mod plans;
 mod reads;
+mod rebuild;
 mod reduce;
 mod segment_keys;
 mod shard;
@@ -45,6 +46,7 @@ use self::exchange::Exchange;
 pub(crate) use self::first_pass::{Challenges, FirstPass};
 use self::further_passes::FurtherPasses;
 use self::plans::Plans;
+use self::rebuild::Rebuilder;
 use self::reduce::Reducer;
 use self::segment_keys::KeyLoader;
 pub(crate) use self::segment_keys::SegmentKeys;
@@ -67,6 +69,7 @@ pub(crate) struct Aggregator {
     reducer: Arc<Reducer>,
     totals: Arc<Totals>,
     builder: Builder,
+    pub(crate) rebuilder: Rebuilder,
     steps: Arc<StepLog>,
 }
 
@@ -87,9 +90,21 @@ impl Aggregator {
         let totals = Arc::new(Totals::new(shared, network, reducer.clone(), plans.clone()));
         let steps = Arc::<StepLog>::default();
         let exchange = Exchange::new(shared, plans.clone(), totals.clone(), steps.clone());
+        let rebuilder = Rebuilder::new(shared, storage.clone());
         let builder = Builder::new(shared, storage, plans.clone(), exchange);
         let widths = Arc::new(WidthLoader::new(shared, tables, first_pass.clone()));
-        Self { view: shared.view.clone(), widths, first_pass, further_passes, plans, reducer, totals, builder, steps }
+        Self {
+            view: shared.view.clone(),
+            widths,
+            first_pass,
+            further_passes,
+            plans,
+            reducer,
+            totals,
+            builder,
+            rebuilder,
+            steps,
+        }
     }
 
     pub(crate) fn create_router(&self) -> Router {

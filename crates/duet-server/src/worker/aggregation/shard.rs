@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use duet_control::BaseShard;
-use duet_control::aggregation::{ShardVerifier, WidthHistory};
+use duet_control::aggregation::WidthHistory;
 use duet_dpf::{LANE_COUNT, Row, ServingRow};
 use duet_ledger::BlobId;
 use duet_model::{
@@ -144,22 +144,21 @@ impl ShardUpdater {
         Ok(inputs)
     }
 
-    /// Returns the new shard, whose version has `rule`, given the `verifier` of its round's changes.
+    /// Returns the new shard, whose version has `rule`, given what the round's uploads add to each row in turn.
     pub(super) fn compute_shard(
         &self,
         (index, rule): (u32, Rule),
         inputs: ShardInputs,
         history: ShardHistory,
-        verifier: Option<&ShardVerifier>,
+        get_change: impl FnMut(&Row) -> Row,
     ) -> Result<ComputedShard> {
-        let (blobs, expected, quality) = self.apply_changes(index, inputs, history, verifier);
+        let (blobs, expected, quality) = self.apply_changes(index, inputs, history, get_change);
         let gram_sums = (rule == Rule::Ranking).then(|| self.sum_gram(index, &blobs[1].1)).transpose()?;
         let quality = quality.filter(|_| rule == Rule::Ranking);
         Ok(ComputedShard { is_correct: Fingerprint::from_bytes(&blobs[0].1) == expected, blobs, gram_sums, quality })
     }
 
-    /// Returns the blobs of the new shard, the fingerprint that the first must have, and the sum in the quality row. A round
-    /// without uploads has no `verifier`.
+    /// Returns the blobs of the new shard, the fingerprint that the first must have, and the sum in the quality row.
     fn apply_changes(
         &self,
         index: u32,
@@ -176,7 +175,7 @@ impl ShardUpdater {
             conversion,
         }: ShardInputs,
         ShardHistory { mut widths, statuses, mut guard_state }: ShardHistory,
-        verifier: Option<&ShardVerifier>,
+        mut get_change: impl FnMut(&Row) -> Row,
     ) -> (Vec<(BlobId, Payload)>, Fingerprint, Option<QualityCounts>) {
         let mut fingerprint = Fingerprint::from_bytes(&base_bytes);
         let mut rows: Vec<Row> = bytemuck::pod_collect_to_vec(&base_bytes);
@@ -219,9 +218,8 @@ impl ShardUpdater {
             let check = guard.start_round(&mut guard_state, round.0, upload_count, rows.len());
             check.with_quality_row(assignment.quality_row, first_row..first_row + rows.len() as u32)
         });
-        let changes =
-            verifier.into_iter().flat_map(ShardVerifier::list_changes).chain(std::iter::repeat([0; LANE_COUNT]));
-        for ((offset, row), (change, history)) in (0..).zip(&mut rows).zip(changes.zip(&mut widths)) {
+        for ((offset, row), history) in (0..).zip(&mut rows).zip(&mut widths) {
+            let change = get_change(row);
             if let Some(check) = &mut check {
                 check.inspect_row(offset, row, &change);
             }

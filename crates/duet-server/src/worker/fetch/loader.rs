@@ -18,7 +18,7 @@ use duet_ledger::BlobId;
 use duet_protocol::{Payload, Version};
 use duet_transport::{Router, Side};
 use futures::{StreamExt, stream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::ServingTables;
@@ -138,18 +138,21 @@ impl TableLoader {
             let table = self.allocate_table(locations, (range, evaluator.clone())).await?;
             self.loading.send_replace(Some(table.clone()));
             let (version, start_time) = (table.get_version(), Instant::now());
+            let failure_signal = Notify::new();
+            let wait_for_superseded_failure = async {
+                self.wait_for_announcement(Some(version)).await;
+                failure_signal.notified().await
+            };
             tokio::select! {
-                () = self.load_table(&table) => {
+                () = self.load_table(&table, &failure_signal) => {
                     tracing::info!(%version, elapsed_ms = start_time.elapsed().as_millis() as u64, "loaded a version");
                     self.tables.add_table(table.clone());
                     self.events.flush();
                 }
                 // Two publications later the shards may have been deleted.
                 _ = self.wait_for_announcement(Some(Version(version.0 + 1))) => {}
-                // A record with losses may have abandoned them at once.
-                _ = self.tables.wait_for_announcement(|signed| {
-                    signed.record.version > version && !signed.record.losses.is_empty()
-                }) => {}
+                // The shard may be lost, and no further version is published before the later one is loaded.
+                () = wait_for_superseded_failure => {}
             }
         }
     }
@@ -202,7 +205,8 @@ impl TableLoader {
         Ok(table)
     }
 
-    async fn load_table(&self, table: &Arc<Table>) {
+    /// Notifies `failure_signal` whenever the holders of a shard do not supply it.
+    async fn load_table(&self, table: &Arc<Table>, failure_signal: &Notify) {
         let relays = self.list_group_members();
         let load_with_retry = async |index: u32| {
             let mut relay =
@@ -211,6 +215,7 @@ impl TableLoader {
             while let Err(error) = self.load_shard(table, index, relay).await {
                 tracing::warn!(index, error = format!("{error:#}"), "cannot load a shard");
                 if relay.take().is_none() {
+                    failure_signal.notify_waiters();
                     backoff.wait(Duration::ZERO).await;
                 }
             }

@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use duet_client::{MemoryStorage, Rating};
 use duet_local::NodeRole;
+use duet_model::Rule;
 use duet_protocol::Version;
 use duet_server::embedded::RECORD_PAGE_PREFIX;
 
@@ -89,9 +91,35 @@ async fn a_serving_shard_that_only_a_table_holds_is_restored_and_the_open_round_
     list_files(&holders, "serving-1-0-").into_iter().for_each(|path| fs::remove_file(path).unwrap());
     start_nodes(&cluster, &holders);
     wait_until("the serving shard has its copies", async || list_files(&workers, "serving-1-0-").len() >= 4).await;
+    let mut logs = workers.iter().map(|worker| fs::read_to_string(&worker.log_file).unwrap());
+    assert!(logs.any(|log| log.contains("restoring a serving shard from a worker's memory")));
     assert_failure(directory, "abandon --approve --config leader/duet.toml", "nothing is abandoned").await;
     phones.upload().await.unwrap();
     assert_eq!(phones.count_updates(Version(2)).await, 4);
+}
+
+#[tokio::test]
+async fn a_serving_shard_without_any_copy_is_rebuilt_from_the_exact_rows() {
+    for rule in [Rule::AppSupplied, Rule::BuiltIn] {
+        let (directory, cluster) = start_cluster(|options| options.parameters.learning.rule = rule).await;
+        let (directory, phones) = (directory.path(), open_phones(directory.path()));
+        run_duet(directory, "catalog remove --rows 5 --config leader/duet.toml").await;
+        wait_for_version(&cluster, 1).await;
+        for _ in 0..2 {
+            let mut phone = phones.open_phone(MemoryStorage::default());
+            phone.raise_min_version(Version(1)).await.unwrap();
+            match rule {
+                Rule::AppSupplied => _ = phones.upload().await.unwrap(),
+                _ => _ = phone.run_session(&[Rating { row: 3, value: 5.0 }]).await.unwrap(),
+            }
+        }
+        wait_for_version(&cluster, 2).await;
+        let holder = delete_copies(&cluster, &["serving-2-0-"]);
+        let mut workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
+        workers.retain(|worker| worker.id != holder.id);
+        wait_until("the serving shard has its copies", async || list_files(&workers, "serving-2-0-").len() >= 4).await;
+        assert_eq!(run_duet(directory, "abandon --config leader/duet.toml").await, "Nothing is lost.\n");
+    }
 }
 
 /// With `has_gap` the pages lack the record before the latest, so no hash leads to the earlier ones.
