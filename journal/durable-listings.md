@@ -40,7 +40,7 @@ add up to fewer uploads than its retained records show. This misses a loss that 
 
 ## Measurements
 
-Real processes of a development build with 40 million subjects on three leader coordinators, a virtual disk, and four cores of a machine whose load average was over 50. Two phones ran sessions meanwhile. One run each.
+Real processes of a development build with 40 million subjects on three leader coordinators, a virtual disk, and four cores of a machine whose load average was over 50. Two phones ran sessions meanwhile. The table is the first of two runs.
 
 | Procedure | Each coordinator is ready after | Longest time without an ack | Listings lost |
 |---|---|---|---|
@@ -50,6 +50,7 @@ Real processes of a development build with 40 million subjects on three leader c
 | All three start together | 26 s | About as long | 0 |
 
 A coordinator had 1.08 GB after a copy, and 1.46 GB after a load. Reserving the buckets from the file's size lowered the latter to 1.12 GB, and did not shorten the load.
+In that second run, at a load average of up to 228, a restart took 18 to 31 s, a new disk 19 to 22 s and the common start 69 s. The longest times without an ack were 0.4 and 0.5 s.
 
 With 0.5.0, a tester that is a language model measured about 90 s for the load and over 75 s without an ack in the rolling restart, on other busy cores.
 
