@@ -6,7 +6,8 @@ The memory formula [had no term for threads](bugs/threads-exceeded-the-accepted-
 |---|---|---|---|---|---|---|---|
 | Peak anonymous resident MiB | 765 | 1,060 | 1,032 | 1,123 | 1,305 | 1,345 | 1,550 to 2,032 |
 
-That is up to 19 MiB above the formula for each thread beyond four. The formula now counts 24.
+That is up to 17 MiB above the formula for each thread beyond two. The formula now counts 24.
+A first attempt included four threads in the minimum, and an overloaded development build then took 1,084 MiB. It took 1,034 with two threads, and 1,558 of 1,750 with 32. Each figure is from one run on three cores.
 
 **The range comes first, then the threads, then the phones.** If threads were subtracted from the memory that a worker reports, one of the documented size would exit on a machine with many cores.
 Instead the worker replaces its pools whenever the open round's rule or geometry leaves room for another number of threads.
@@ -17,4 +18,4 @@ Instead the worker replaces its pools whenever the open round's rule or geometry
 Neither effect on throughput was measured. No format changes.
 
 **Limits.** The I/O threads are counted once, from the first rule and geometry. The kernels keep their pooled buffers when a change of rule lowers the threads.
-With four threads and a sustained overload, a development build took 1,084 MiB of the 1,078.
+The margin at the minimum is only 2 to 4%, and no run had a real cap or more than 1,000,000 rows.

@@ -14,8 +14,8 @@ pub const MIB: u64 = 1 << 20;
 /// The memory that does not depend on the catalog: the batches in progress, and the minimum of each limit for phones.
 pub const BASE_BYTES: u64 = 448 * MIB;
 /// [`BASE_BYTES`] includes the memory of this many evaluation threads.
-const BASE_THREAD_COUNT: usize = 4;
-/// The allocator's heaps and the kernels' buffers of each further thread, in all pools. Saturated workers took up to 19 MiB.
+const BASE_THREAD_COUNT: usize = 2;
+/// The allocator's heaps and the kernels' buffers of each further thread, in all pools. Saturated workers took up to 17 MiB.
 pub const BYTES_PER_THREAD: u64 = 24 * MIB;
 /// A serving table of 117 bytes a row, two accumulators of up to 144 with their layouts, and a slice of a further pass. The
 /// second table takes the memory of an accumulator.

@@ -220,7 +220,7 @@ mod tests {
                     + compute_thread_bytes(thread_count)
                     + phone_bytes;
                 let case = format!("memory_bytes={memory_bytes}, max_count={max_count}, {parameters:?}");
-                assert!(used_bytes <= memory_bytes && (max_count.min(4)..=max_count).contains(&thread_count), "{case}");
+                assert!(used_bytes <= memory_bytes && (max_count.min(2)..=max_count).contains(&thread_count), "{case}");
             }
         }
     }

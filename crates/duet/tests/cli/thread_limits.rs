@@ -27,13 +27,13 @@ async fn the_threads_fit_the_memory_that_the_current_rule_leaves() {
     .await;
     let worker = cluster.list_nodes().iter().find(|node| node.id.role == NodeRole::Worker).unwrap().id;
     let count_threads = || count_evaluation_threads(cluster.get_process_id(worker).unwrap());
-    assert_eq!(count_threads(), 5);
+    assert_eq!(count_threads(), 3);
     publish_uploads(&Phones::open(directory.path()).remove_send_limit(), 2).await;
 
     for party in [Party::Leader, Party::Helper] {
         let command = format!("parameters --rule ranking --config {}", cluster.get_config_path(party).display());
         run_duet(directory.path(), &command).await;
     }
-    wait_until("the worker has 4 evaluation threads", async || count_threads() == 4).await;
+    wait_until("the worker has 2 evaluation threads", async || count_threads() == 2).await;
     cluster.check_nodes().unwrap();
 }
