@@ -91,6 +91,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One conversion between rules, and statuses in an export](converting-rows.md)
 - [Uploads over ranges of rows](ranges-of-rows.md)
 - [Ranges of rows: who holds which, and fetches and the index over them](range-assignment.md)
+- [A worker's threads and memory](worker-threads-and-memory.md)
 - [Versions that cost only their changed rows](delta-storage.md)
 - [Commands that held whole models](whole-models-in-commands.md)
 - [The model behind `duet plan`](sizing-model.md)
