@@ -15,6 +15,7 @@ use crate::trace::count_occurrence;
 pub struct ModelChecker {
     topology: Arc<Topology>,
     pub catalog: CatalogChecker,
+    pub records: Vec<VersionRecord>,
     models: Vec<Vec<Row>>,
     statuses: Vec<Vec<TrackStatus>>,
     /// For each version, the rows that the next one reverses.
@@ -28,6 +29,7 @@ impl ModelChecker {
         Self {
             catalog: CatalogChecker::new(topology.clone()),
             topology,
+            records: Vec::new(),
             models: Vec::new(),
             statuses: Vec::new(),
             failed_rows: Vec::new(),
@@ -41,6 +43,7 @@ impl ModelChecker {
 
     /// Forgets the latest version, whose block no ledger holds any more.
     pub fn discard_latest_version(&mut self) {
+        self.records.pop();
         self.models.pop();
         self.statuses.pop();
         self.failed_rows.pop();
@@ -89,6 +92,7 @@ impl ModelChecker {
         let shards: Vec<_> = (0..parameters.get_shard_count()).map(hash_shard).collect();
         let expected_hash = VersionRecord::compute_model_hash(&shards);
         assert_eq!(record.model_hash, expected_hash, "P2: version {version} is not its predecessor plus its list");
+        self.records.push(record.clone());
         self.models.push(rows);
         self.statuses.push(statuses);
         self.failed_rows.push(failed_rows);
@@ -149,11 +153,6 @@ impl ModelChecker {
             .zip(model)
             .map(|(index, row)| if failed_rows.contains(&index) { pending_row } else { serve_row(row) });
         rows.zip(&self.statuses[version.0 as usize]).map(|(row, status)| status.attach_to_row(row)).collect()
-    }
-
-    /// Returns the number of rows in each version from `version` on.
-    pub fn list_row_counts(&self, version: Version) -> BTreeSet<u32> {
-        self.models[version.0 as usize..].iter().map(|model| model.len() as u32).collect()
     }
 
     fn add_noise(&self, deployment: &Deployment, context: NoiseContext, rows: &mut [Row]) {

@@ -82,14 +82,17 @@ impl Phone {
                         return None;
                     }
                 };
-            let pages = record.open_pages(deployment, &secret, &decoder, &decode(&body).unwrap());
-            if pages.is_err() && record.is_reissued() {
-                let get_record = |address| self.get_index_record(address, record.version);
-                let newest = self.repeat_attempt("index record", get_record).await;
-                assert!(newest.supersedes(record), "the answer is invalid, and no index has replaced the reissued one");
-                return Some(());
-            }
-            self.checkers.lock().indexes.observe_pages(record, &page_indices, &pages.expect("the answer is valid"));
+            let open_pages =
+                |record: &IndexRecord| record.open_pages(deployment, &secret, &decoder, &decode(&body).unwrap());
+            let (checkers, settings) =
+                (&mut *self.checkers.lock(), &self.topology.deployment.get_parameters().learning);
+            let record = match open_pages(record) {
+                Err(_) if record.is_reissued() => {
+                    checkers.indexes.derive_built_record(settings, record.version, &checkers.models)
+                }
+                _ => record.clone(),
+            };
+            checkers.indexes.observe_pages(&record, &page_indices, &open_pages(&record).expect("the answer is valid"));
             Some(())
         };
         self.repeat_attempt("page fetch", fetch).await;

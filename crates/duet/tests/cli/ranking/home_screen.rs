@@ -187,6 +187,8 @@ async fn an_index_is_reissued_after_a_change_that_keeps_its_tracks_and_built_aft
     let changes = [
         ("parameters --retained-models 21", true),
         ("catalog grow 9000", true),
+        ("parameters --quality-row 3099", false),
+        ("parameters --assigned-rows 3200", false),
         ("model restore --model-version 0", false),
     ];
     for (version, (arguments, is_reissued)) in (2..).zip(changes) {
