@@ -44,6 +44,8 @@ impl SourceCatalog {
     /// Returns the status that an export gives to the source's `row`. A later removal counts, because it is final.
     pub(super) fn derive_status(self, index: u32, row: &Row, current: TrackStatus) -> TrackStatus {
         match current {
+            // The boundary can have been lowered past a removal that was not yet published.
+            TrackStatus::Removed => current,
             _ if index >= self.assigned_row_count => TrackStatus::Unassigned,
             TrackStatus::Unassigned => TrackStatus::Active,
             _ if self.lacks_seed(index, row, current) => current.remove_seed(),

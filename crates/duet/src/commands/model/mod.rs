@@ -224,7 +224,7 @@ async fn export_version(config: &ConfigArgument, version: Option<u64>, path: Pat
             async move {
                 let rows = reader.read_shard(index).await?;
                 let statuses = match has_statuses {
-                    true => derive_statuses(&admin, &reader, catalog, index, &rows).await,
+                    true => derive_statuses(&admin, &reader, catalog, index, &rows).await?,
                     false => Vec::new(),
                 };
                 Ok((rows, statuses))
@@ -249,18 +249,28 @@ async fn derive_statuses(
     catalog: SourceCatalog,
     shard_index: u32,
     rows: &[Row],
-) -> Vec<TrackStatus> {
+) -> Result<Vec<TrackStatus>> {
     let indices = reader.get_geometry().get_shard_rows(shard_index);
-    let statuses = match admin.download_statuses(indices.clone()).await {
-        Err(_) => reader.read_statuses(indices.clone()).await,
-        statuses => statuses,
-    };
+    let mut statuses = admin.download_statuses(indices.clone()).await;
+    if statuses.is_err() {
+        // An outage is no loss. The statuses count as lost only if they fail between two successful reads of the rows.
+        reader.read_shard(shard_index).await?;
+        statuses = match admin.download_statuses(indices.clone()).await {
+            Err(_) => reader.read_statuses(indices.clone()).await,
+            statuses => statuses,
+        };
+        reader.read_shard(shard_index).await?;
+    }
     let statuses = statuses.unwrap_or_else(|error| {
         let (first, last) = (indices.start, indices.end - 1);
         eprintln!("The export does not mark the removed and the seeded tracks in rows {first}-{last}: {error:#}.");
         rows.iter().map(TrackStatus::from_imported_row).collect()
     });
-    indices.zip(rows).zip(statuses).map(|((index, row), status)| catalog.derive_status(index, row, status)).collect()
+    Ok(indices
+        .zip(rows)
+        .zip(statuses)
+        .map(|((index, row), status)| catalog.derive_status(index, row, status))
+        .collect())
 }
 
 /// Returns `version`, or else the latest version, even if that one is incomplete.

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
-use duet_config::files;
 use duet_control::WorkerShortage;
 use duet_model::{
     ACTIVITY_LANE, COUNT_LANE, DIMENSION, LANE_COUNT, Rescaling, Row, Rule, RuleConversion, Settings, TrackStatus,
@@ -21,7 +20,7 @@ use super::choose_version;
 use super::later_tracks::SourceCatalog;
 use crate::approval::{create_approval, report_outcome};
 use crate::operator::ConfigArgument;
-use crate::row_list::parse_selection;
+use crate::row_list::{parse_selection, read_selection};
 
 /// A shard has at most 36 MB, and the command holds about three copies of each that it reads.
 const CONCURRENT_SHARD_COUNT: usize = 4;
@@ -38,7 +37,7 @@ pub struct Arguments {
     /// The indices of the rows to restore, such as 7,100-199 [default: all that have the track that they had in the source]
     #[arg(long, value_name = "LIST")]
     rows: Option<String>,
-    /// Read that list from a file, in which white space may also separate the entries
+    /// Read that list from a file, with one row or range on each line
     #[arg(long, value_name = "FILE", conflicts_with = "rows")]
     rows_file: Option<PathBuf>,
     /// Also restore the counts of raters and contributions, for example after they were forged. Under the rating rule the
@@ -49,11 +48,14 @@ pub struct Arguments {
 
 pub async fn run(config: &ConfigArgument, arguments: Arguments) -> Result<()> {
     let (admin, deployment) = (config.open_admin()?, config.open()?.load_deployment()?);
-    let list = arguments.rows_file.as_deref().map(files::read_text).transpose()?.or(arguments.rows.clone());
     let changed_parameters = admin.get_synchronized_status().await?.changes.parameters;
     let parameters = deployment.get_parameters().apply_changes(Some(changed_parameters));
     let admin = admin.with_geometry(parameters.get_geometry())?;
     let source = Source::open(&admin, &deployment, &parameters, &arguments).await?;
+    let list = match (&arguments.rows_file, &arguments.rows) {
+        (Some(path), _) => Some(read_selection(path, source.row_count as usize)?),
+        (None, rows) => rows.as_deref().map(|rows| parse_selection(rows, source.row_count as usize)).transpose()?,
+    };
     let selection = select_rows(&admin, (&deployment, changed_parameters), &source, list.as_deref()).await?;
     let keeps_counts = parameters.learning.rule == Rule::BuiltIn && !arguments.exact;
     let mut encoder = RestoreEncoder::new(keeps_counts.then(|| Rescaling::from_settings(&parameters.learning)));
@@ -127,10 +129,10 @@ async fn select_rows(
     admin: &Admin,
     (deployment, parameters): (&Deployment, MutableParameters),
     source: &Source<'_>,
-    list: Option<&str>,
+    list: Option<&[bool]>,
 ) -> Result<Vec<bool>> {
     let (row_count, track_end) = (source.row_count, source.catalog.get_track_end(deployment, parameters));
-    let Some(list) = list else {
+    let Some(selection) = list else {
         let end = match source.is_dated {
             true => track_end,
             false => SourceCatalog { added_row_end: 0, ..source.catalog }.get_track_end(deployment, parameters),
@@ -145,7 +147,6 @@ async fn select_rows(
         }
         return Ok(vec![true; end as usize]);
     };
-    let selection = parse_selection(list, row_count as usize)?;
     let status = admin.get_catalog_status().await?;
     let published_end =
         admin.get_head().await?.and_then(|head| head.record.catalog).map(|catalog| catalog.added_row_end);
@@ -153,7 +154,7 @@ async fn select_rows(
     let added_row_end = agreed_ends.chain(published_end).max().unwrap_or(0).min(row_count);
     match (track_end..added_row_end).find(|&index| selection[index as usize]) {
         Some(index) => bail!(describe_later_track(index)),
-        None => Ok(selection),
+        None => Ok(selection.into()),
     }
 }
 
@@ -175,6 +176,8 @@ struct Source<'a> {
     catalog: SourceCatalog,
     /// Whether the source shows which additions preceded it.
     is_dated: bool,
+    /// Whether version 0 of this deployment can have seeded rows.
+    has_imported_seeds: bool,
 }
 
 impl<'a> Source<'a> {
@@ -208,6 +211,8 @@ impl<'a> Source<'a> {
         Ok(Self {
             catalog: version_catalogs.fold(catalog, SourceCatalog::intersect),
             is_dated: file.is_none() || added_row_end.is_some(),
+            has_imported_seeds: parameters.initial_model_hash.is_some()
+                && deployment.get_first_parameters().learning.rule == Rule::Ranking,
             reader,
             file,
             settings: &parameters.learning,
@@ -234,6 +239,11 @@ impl<'a> Source<'a> {
         if let Some((file, path)) = &self.file {
             file.write_rows_at(self.settings, Some(&self.deployment_id), indices.start, &mut rows)
                 .with_context(|| format!("cannot restore {}", path.display()))?;
+        }
+        if self.has_imported_seeds && !self.is_dated {
+            // The file's spare lane lacks the sign of an imported seed, without which the seed would count as a later one.
+            let seeded_rows = rows.iter_mut().zip(statuses).filter(|(_, status)| status.is_seeded());
+            seeded_rows.for_each(|(row, _)| TrackStatus::Seeded.write_to_imported_row(row));
         }
         Ok(rows)
     }

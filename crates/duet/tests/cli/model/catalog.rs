@@ -102,6 +102,8 @@ async fn no_restore_erases_the_tracks_that_were_added_below_an_earlier_boundary(
     for name in ["first.safetensors", "first.npy"] {
         deployment.run_at_leader(&format!("model export {name}")).await;
     }
+    std::fs::write(deployment.directory.path().join("rows.csv"), "\"1,160\"\n\"1,161\"\n").unwrap();
+    deployment.assert_failure("model restore first.npy --rows-file rows.csv", "line 1 has 2 values").await;
     deployment.apply_change("parameters --assigned-rows 1000").await;
     let added = deployment.add_tracks(ADDED_ROWS.len(), 1).await;
     // Once the boundary is raised again, only the statuses show the additions.
@@ -201,7 +203,9 @@ async fn an_import_of_an_export_keeps_every_status() {
     assert_eq!(deployment.fetch_statuses(&INDICES).await, EXPECTED);
     assert_eq!(rows[1_000][..=ACTIVITY_LANE], source_rows[1_000][..=ACTIVITY_LANE]);
     // An imported seed is no later track.
-    let output = deployment.run_at_leader("model restore --model-version 0").await;
+    let export_path = directory.path().join("model.safetensors");
+    deployment.apply_change(&format!("model restore {} --rows 1000", export_path.display())).await;
+    let output = deployment.run_at_leader("model restore --model-version 2").await;
     assert!(output.contains("1005 rows"), "{output}");
 }
 
