@@ -212,6 +212,8 @@ pub struct RoundStatus {
     pub full_check_version: Version,
     /// See [`Chain::get_library_phase`](duet_ledger::Chain::get_library_phase).
     pub library_phase: duet_model::LibraryPhase,
+    /// See [`Chain::awaits_app_rule`](duet_ledger::Chain::awaits_app_rule).
+    pub awaits_app_rule: bool,
     /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
     pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.

@@ -82,6 +82,9 @@ pub struct ServiceInfo {
     /// Whether the open round takes libraries. Without it, the operators accept no upload that declares its class.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub library_phase: Option<LibraryPhase>,
+    /// Whether the open round takes an app's own updates, because an agreed change to that rule waits for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_app_rule: bool,
     /// When to run training sessions.
     #[serde(flatten)]
     pub pacing: Pacing,

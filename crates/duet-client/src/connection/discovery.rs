@@ -33,6 +33,7 @@ struct Service {
     out_of_service_urls: Vec<String>,
     next_session: Window,
     library_phase: Option<duet_model::LibraryPhase>,
+    awaits_app_rule: bool,
     received_at: Instant,
     max_age: Duration,
 }
@@ -60,6 +61,12 @@ impl Connection {
         if let Some(service) = &mut self.shared.service_cache.lock().service {
             service.max_age = Duration::ZERO;
         }
+    }
+
+    /// Returns [`ServiceInfo::awaits_app_rule`] from the leader's recent answer.
+    pub(crate) async fn awaits_app_rule(&self) -> bool {
+        self.update_service().await;
+        self.shared.service_cache.lock().service.as_ref().is_some_and(|service| service.awaits_app_rule)
     }
 
     /// Returns the leader's last window for the session after an ack.
@@ -236,6 +243,7 @@ impl Connection {
                 out_of_service_urls: info.out_of_service_urls,
                 next_session: info.pacing.next_session,
                 library_phase: info.library_phase,
+                awaits_app_rule: info.awaits_app_rule,
                 received_at: Instant::now(),
                 max_age,
             }

@@ -11,7 +11,8 @@ use crate::{Error, Row};
 impl Phone {
     /// Puts an upload that adds `rows` into the outbox, for a caller that computes its own update.
     ///
-    /// It fails unless `base_version` has `rule = "app_supplied"`. It also fails in the differential-privacy mode, whose
+    /// It fails unless `base_version` has `rule = "app_supplied"`, or an agreed change to that rule waits for the open round.
+    /// It also fails in the differential-privacy mode, whose
     /// bound holds only for the SDK's own updates.
     pub async fn prepare_rows(
         &mut self,
@@ -103,7 +104,7 @@ impl Phone {
                 self.get_rule(latest.record.changes.parameters)
             }
         };
-        if rule != Rule::AppSupplied {
+        if rule != Rule::AppSupplied && !self.connection.awaits_app_rule().await {
             return Err(Error::InvalidArgument(format!(
                 "version {base_version} has a built-in rule, and an app-supplied update needs rule=app_supplied: \
                  call run_session"

@@ -53,6 +53,13 @@ async fn an_app_supplies_updates_only_while_the_rule_in_force_is_its_own() {
 }
 
 #[tokio::test]
+async fn an_app_supplies_updates_while_a_change_to_its_rule_waits() {
+    let cluster = MockCluster::start(1);
+    cluster.lock().service.awaits_app_rule = true;
+    supply_updates(&cluster).await.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test]
 async fn the_differential_privacy_mode_refuses_app_supplied_updates() {
     let noise = Some(NoiseSettings { noise_multiplier: 1.0, max_session_count: 2 });
     let cluster = MockCluster::start_with_settings(1, Settings { noise, ..Settings::default() });

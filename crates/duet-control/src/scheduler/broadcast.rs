@@ -63,6 +63,7 @@ impl Scheduler {
             min_base_version: chain.get_min_base_version(),
             full_check_version: chain.get_full_check_version(),
             library_phase: chain.get_library_phase(),
+            awaits_app_rule: chain.awaits_app_rule(),
             arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
             next_version: conditions.get_next_version(chain),

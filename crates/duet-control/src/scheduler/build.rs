@@ -68,8 +68,9 @@ impl Build {
         let (updates, parameters) = (chain.list_next_updates(), chain.get_published_parameters());
         let learning = &parameters.learning;
         // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
-        let is_legacy = self.version.get_source_round().is_some_and(|round| chain.holds_legacy_uploads(round));
-        let rule = if is_legacy { Rule::AppSupplied } else { learning.rule };
+        let is_unguarded = |round| chain.holds_legacy_uploads(round) || chain.holds_app_updates(round);
+        let rule =
+            if self.version.get_source_round().is_some_and(is_unguarded) { Rule::AppSupplied } else { learning.rule };
         let change_round = chain.get_scheduled_change().and_then(|change| change.round);
         let next_rule =
             if change_round == self.version.get_source_round() { chain.get_parameters().learning.rule } else { rule };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use duet_model::Rule;
 use duet_protocol::{
     Digest, Geometry, MutableParameters, OperatorChanges, OperatorUpdate, ParameterOptions, Parameters, Party, Round,
     Signed, UpdateOrigin, Version,
@@ -62,9 +63,17 @@ impl Summary {
         }
     }
 
+    fn awaits_app_rule(&self) -> bool {
+        self.rules >= Rules::V5
+            && self.get_waiting_parameters().is_some_and(|changed| changed.rule == Rule::AppSupplied)
+    }
+
     /// Gives the open round to the change that waits for one, unless the round has an upload or cannot be sealed yet.
     pub(super) fn seal_change_round(&mut self) {
         self.seal_catalog_round();
+        if self.awaits_app_rule() && self.counters.open_upload_count > 0 {
+            self.extension_v5.app_supplied_round = Some(self.counters.open_round);
+        }
         let parameters = self.get_waiting_parameters();
         let Summary { rules, counters, extension, extension_v3, extension_v4, .. } = self;
         if let Some(ScheduledChange { round: round @ None, .. }) = &mut extension.changes.scheduled
@@ -91,6 +100,18 @@ impl Chain {
     /// Returns the agreed parameters that await their round.
     pub fn get_waiting_parameters(&self) -> Option<MutableParameters> {
         self.state.summary.get_waiting_parameters()
+    }
+
+    /// Returns whether the open round takes an app's own updates, because a change to that rule waits for it. The app's phones
+    /// may have no others with which to fill it. The differential-privacy mode takes none.
+    pub fn awaits_app_rule(&self) -> bool {
+        self.state.summary.awaits_app_rule() && self.deployment.get_parameters().learning.noise.is_none()
+    }
+
+    /// Returns whether `round` was open while [`Self::awaits_app_rule`] held, so that the guard must not judge its sums.
+    pub fn holds_app_updates(&self, round: Round) -> bool {
+        self.state.summary.extension_v5.app_supplied_round == Some(round)
+            && self.deployment.get_parameters().learning.noise.is_none()
     }
 
     /// Returns the version that the latest change with a sealed round produces. No upload from before it enters a round.

@@ -84,6 +84,8 @@ pub(super) struct ExtensionV5 {
     pub(super) libraries: LibraryState,
     /// See [`Chain::get_full_check_version`](super::Chain::get_full_check_version).
     pub(super) full_check_version: Version,
+    /// The latest round that was open while a change to the app's own rule waited for it.
+    pub(super) app_supplied_round: Option<Round>,
     /// The hash of each entry of [`Checkpoint::devices`](super::Checkpoint::devices).
     pub(super) device_hashes: BTreeMap<Round, Digest>,
 }

@@ -123,6 +123,7 @@ fn json_documents_survive_a_round_trip_or_are_refused() {
         endpoints: vec![Endpoint { url: "https://worker.example".into(), weight: 1 }],
         out_of_service_urls: vec!["https://cordoned.example".into()],
         grown_version: None,
+        awaits_app_rule: false,
         max_age_seconds: 1,
     });
 }

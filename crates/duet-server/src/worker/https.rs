@@ -381,6 +381,7 @@ async fn get_service(State(api): ApiState, head: Parts) -> Result<Json<ServiceIn
         max_age_seconds: SERVICE_MAX_AGE_SECONDS,
         grown_version: find_grown_version(&api),
         library_phase: Some(api.view.get_status()?.library_phase),
+        awaits_app_rule: api.view.get_status()?.awaits_app_rule,
         pacing: if skip_pacing { Pacer::WITHOUT_DEFERRAL } else { api.pacer.advise_phone() },
     }))
 }

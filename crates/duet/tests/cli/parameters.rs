@@ -1,5 +1,6 @@
 //! `duet parameters` while another change is pending.
 
+use duet_client::{MemoryStorage, Phone, PhoneOptions};
 use duet_protocol::{Party, Version};
 
 use crate::support::phones::Phones;
@@ -63,21 +64,31 @@ async fn parameters_join_a_restore_that_waits_for_the_open_round() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[ignore = "known issue"]
-    #[should_panic(expected = "the app's update cannot fill the round")]
-    async fn an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits() {
-        let (directory, _cluster) = start_cluster_with(|options| options.parameters.min_round_size = 2).await;
-        let (path, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
-        phones.upload().await.unwrap();
-        for party in ["leader", "helper"] {
-            run_duet(path, &format!("parameters --rule app_supplied --config {party}/duet.toml")).await;
-        }
-        let mut phone = phones.open_phone(duet_client::MemoryStorage::default());
-        phone.prepare_rows(Version(0), vec![(9, [1 << 20; _])]).await.unwrap();
-        phone.flush_outbox().await.expect("the app's update cannot fill the round");
+#[tokio::test]
+async fn an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits() {
+    const VALUE: i32 = 1 << 20;
+    let (directory, cluster) = start_cluster_with(|options| {
+        (options.parameters.min_round_size, options.coordinators_per_operator) = (2, 1);
+        // The guard would reverse such a value in a row that the range check does not cover.
+        options.parameters.options.checks_every_row = Some(false);
+    })
+    .await;
+    let (path, phones) = (directory.path(), Phones::open(directory.path()).remove_send_limit());
+    let admin = cluster.get_admin(Party::Leader).unwrap();
+    let initial_row = admin.download_model(Version(0)).await.unwrap()[9];
+    phones.upload().await.unwrap();
+    for party in ["leader", "helper"] {
+        run_duet(path, &format!("parameters --rule app_supplied --config {party}/duet.toml")).await;
     }
+    // Unlike the other phones of these tests, this one refuses an update that the rule does not allow.
+    let mut app_phone =
+        Phone::open(phones.connection.clone(), MemoryStorage::default(), PhoneOptions::default()).unwrap();
+    let (mut lanes, mut phone) = ([VALUE; _], phones.open_phone(MemoryStorage::default()));
+    lanes[duet_model::MARK_LANE] = 0;
+    let is_allowed = async || app_phone.prepare_rows(Version(0), vec![(9, lanes)]).await.is_ok();
+    wait_until("the SDK allows the app's update", is_allowed).await;
+    phone.prepare_rows(Version(0), vec![(9, lanes)]).await.unwrap();
+    phone.flush_outbox().await.unwrap();
+    assert_eq!(phones.count_updates(Version(2)).await, 1);
+    assert_eq!(admin.download_model(Version(2)).await.unwrap()[9][0], initial_row[0] + VALUE);
 }

@@ -44,6 +44,7 @@ impl DeviatingWorker {
         let service = ServiceInfo {
             library_phase: None,
             grown_version: None,
+            awaits_app_rule: false,
             deployment_id: deployment.get_id(),
             sealing_keys: wait_until_ok(async || cluster.connection.get_sealing_keys().await).await,
             endpoints: vec![Endpoint { url, weight: 1 }],

@@ -119,6 +119,7 @@ impl Operators {
         let service = ServiceInfo {
             library_phase: Some(duet_model::LibraryPhase::Open),
             grown_version: None,
+            awaits_app_rule: false,
             deployment_id: deployment.get_id(),
             sealing_keys: sign_sealing_keys(
                 &secrets,

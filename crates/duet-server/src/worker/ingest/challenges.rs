@@ -214,6 +214,10 @@ impl Ingest {
         }
         let mut parameters = deployment.get_parameters().apply_changes(Some(status.parameters));
         parameters.resolve_checked_rows(version, status.full_check_version);
+        if status.awaits_app_rule {
+            // An upload may have met another challenge before. This one has no limits, so it uses none of the phone's transfers.
+            parameters.learning.rule = duet_model::Rule::AppSupplied;
+        }
         let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&parameters)));
         cell.get_or_try_init(|| self.derive_range_challenge(version, parameters, deadline)).await.cloned()
     }
