@@ -26,8 +26,8 @@ pub enum Rules {
     /// Both operators have one retention, which is part of the state. They can abandon lost data, and agree on parameters
     /// while another change awaits its round.
     V4 = 4,
-    /// The rules of the releases after 0.5.0.
-    /// Under a built-in rule, an upload enters no round if its subject has another one that its base version lacks.
+    /// Every row is range-checked by default, and the chain decides which rounds take whole libraries. Under a built-in rule, an
+    /// upload enters no round if its subject has another one that its base version lacks. An abandonment keeps the agreed changes.
     #[default]
     V5 = 5,
 }

@@ -42,7 +42,7 @@ fn read_format_3_recording() -> Recording {
 }
 
 fn list_recordings() -> impl Iterator<Item = Recording> {
-    let recordings = (1..=Rules::V4 as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()));
+    let recordings = (1..=Rules::LATEST as u8).map(|number| read_recording(borsh::from_slice(&[number]).unwrap()));
     recordings.chain([read_format_3_recording()])
 }
 
