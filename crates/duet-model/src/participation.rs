@@ -241,6 +241,14 @@ impl Participation {
 }
 
 impl UpdateUndo {
+    /// Removes the rows from the recorded `pending` whose role it has not changed. Its ack would otherwise also date the role
+    /// that an unacked update of the same version has set, which could then no longer be undone.
+    pub fn retain_changed_rows(&self, pending: &mut PendingUpdate) {
+        pending
+            .histories
+            .retain(|(row_index, _)| self.role_changes.iter().any(|change| change.row_index == *row_index));
+    }
+
     fn new(pending: &PendingUpdate, get_previous_role: impl Fn(u32, &RowHistory) -> Role) -> Self {
         let changes = pending.histories.iter().map(|&(row_index, history)| RoleChange {
             row_index,

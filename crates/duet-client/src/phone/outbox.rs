@@ -188,10 +188,11 @@ impl Phone {
             let request =
                 Request::seal_declared_upload(deployment, &sealing_keys, &device_key, header, &draft.shares, rng)?;
             draft.verify_shares(deployment.get_catalog(), request.get_public_share())?;
-            let Draft { rows, dropped_rows, pending, .. } = draft;
+            let Draft { rows, dropped_rows, mut pending, .. } = draft;
             let upload_id = request.get_upload_id();
             // A rejection is not signed, so an operator could apply the upload, deny it and collect the same rows again.
             let undo = state.participation.record_update(&pending);
+            undo.iter().for_each(|undo| undo.retain_changed_rows(&mut pending));
             let request = duet_protocol::Payload(request.as_bytes().clone());
             state.outbox = Some(Outbox { upload_id, request, pending, undo, stale_unix_seconds: None });
             Ok(PreparedUpload { upload_id, rows: rows.unwrap_or_default(), dropped_rows })

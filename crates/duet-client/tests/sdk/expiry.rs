@@ -102,3 +102,18 @@ async fn an_upload_whose_outcome_is_unavailable_leaves_the_outbox_a_day_after_it
     open_phone_without_retries(&cluster, &storage).run_session(&ratings).await.unwrap();
     assert_eq!(cluster.publish_rater_counts(&ratings), [0; 5], "an unknown outcome restores nothing");
 }
+
+#[tokio::test]
+async fn the_ack_of_another_upload_on_the_same_version_does_not_confirm_a_discarded_one() {
+    let (cluster, ratings) = (MockCluster::start(1), create_ratings(2));
+    let mut phone = cluster.create_phone().0;
+    prepare_session(&mut phone, &ratings[..1]).await;
+    phone.opt_out().await.unwrap();
+    phone.opt_in().await.unwrap();
+    prepare_session(&mut phone, &ratings).await;
+    cluster.lock().publish_version();
+    phone.flush_outbox().await.unwrap();
+    cluster.lock().publish_until_expiry();
+    phone.run_session(&ratings).await.unwrap();
+    assert_eq!(cluster.publish_rater_counts(&ratings), [1, 1]);
+}
