@@ -74,8 +74,9 @@ fn change_to_any_field_is_detected_by_the_signature_and_by_the_shares_that_it_af
             offsets.chain(public_end - 1..public_end + 33).chain(leader_end - 17..stored_end).chain([bytes.len() - 1])
         {
             let result = Request::decode(&fixture.deployment, kind, flip_bit(bytes, 8 * offset + offset % 7).into());
-            // The first 34 bytes are the version, the kind and the deployment ID.
-            assert_eq!(result.is_err(), offset < 34, "{kind:?} at offset {offset}");
+            // The first 34 bytes are the version, the kind and the deployment ID. This bit of an upload's kind declares a class.
+            let is_class = (kind, offset) == (RequestKind::Upload, 1);
+            assert_eq!(result.is_err(), offset < 34 && !is_class, "{kind:?} at offset {offset}");
             let Ok(changed) = result else { continue };
             assert!(changed.verify_signature().is_err(), "{kind:?} at offset {offset}");
             assert_eq!(changed.get_upload_id() != request.get_upload_id(), offset < public_end);

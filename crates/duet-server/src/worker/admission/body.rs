@@ -116,7 +116,8 @@ mod tests {
     const MAX_BYTES: usize = 1000;
 
     fn get_byte(index: usize) -> u8 {
-        WIRE_VERSION.wrapping_add(index as u8)
+        // The second byte is no kind of request, so the body has no header.
+        WIRE_VERSION.wrapping_sub((5 * index) as u8)
     }
 
     fn create_chunks(length: usize) -> impl Stream<Item = Result<Vec<u8>, Infallible>> + use<> {
