@@ -4,8 +4,9 @@
 
 **How it showed.** Under 0.5.0 an ack was lost, the listener opted out and in, and a session learned that the upload was listed, but got no ack itself. The upgraded SDK withheld the ratings that were unsent then.
 
-**Cause.** Such a state has forgotten the upload's ID, so it cannot tell that listing from a lost session's.
+**Cause.** Such a state has forgotten the upload's ID, and keeps only the end of its window. The migration dropped that bound, so the listing looked like a lost session's.
 
-**Fix.** None. Taking the listing for its own, as 0.5.0 did, would repeat the ratings of a lost session. The session reports the withheld ratings.
+**Fix.** Format 6 keeps the bound until the phone's next ack, which supersedes the forgotten upload. Until then a lost session in that window stays hidden, as it did under 0.5.0:
+nothing in the state tells the two apart. That remains a known issue.
 
-**Test.** The expected failure `a_state_of_0_5_0_that_has_forgotten_its_discarded_upload_withholds_nothing`.
+**Test.** `a_state_of_0_5_0_that_has_forgotten_its_discarded_upload_withholds_nothing`, and the two tests after it.

@@ -32,13 +32,16 @@ impl Phone {
     pub(super) async fn check_history(&self) -> Result<HistoryCheck, Error> {
         let read = self.store.read(|state| match state.outbox {
             Some(_) => Err(Error::OutboxFull),
-            None => Ok((Round(state.participation.get_min_version()), state.abandoned_uploads)),
+            None => {
+                Ok((Round(state.participation.get_min_version()), state.unknown_end_round, state.abandoned_uploads))
+            }
         });
-        let (min_round, abandoned_uploads) = read.await?;
+        let (min_round, unknown_end_round, abandoned_uploads) = read.await?;
         let (query, connection, token) = (ListingQuery { min_round }, &self.connection, self.get_token()?);
         let send = |worker| async move { connection.query_last_listing(&worker, token, query).await };
         let listing = self.retry_attempt(None, send).await?;
         let lost_session_count = match listing {
+            Some(listing) if listing.round < unknown_end_round => None,
             Some(listing) if !self.is_own_listing(listing, &abandoned_uploads).await? => {
                 // The operators' count is only a lower bound, so nothing of a privacy budget is known to remain.
                 let noise = &connection.get_deployment().get_parameters().learning.noise;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use duet_dpf::{Catalog, KeyShares, SessionTree};
 use duet_model::{PendingUpdate, UploadClass};
-use duet_protocol::{Deployment, Geometry, OutcomeQuery, Request, UploadId, Version};
+use duet_protocol::{Deployment, Geometry, OutcomeQuery, Request, Round, UploadId, Version};
 use tokio::time::Instant;
 
 use super::budget::SendBudget;
@@ -149,6 +149,7 @@ impl Phone {
             state.next_worker_url = next_worker_url;
             let Some(outbox) = state.outbox.take_if(|outbox| outbox.upload_id == upload_id) else { return false };
             state.sent_count = None;
+            state.unknown_end_round = Round(0);
             state.participation.record_ack(&outbox.pending, round.0);
             true
         });

@@ -43,6 +43,8 @@ pub(super) struct State {
     pub min_index_version: Version,
     /// While this holds, the outbox stays empty.
     pub is_opted_out: bool,
+    /// The rounds before this one may hold an upload whose ID version 0.5.0 has forgotten. The next ack supersedes that upload.
+    pub unknown_end_round: Round,
 }
 
 /// An upload that is sealed and not yet known to be acked.
@@ -85,8 +87,7 @@ struct Format5State {
     sent_count: Option<SentCount>,
     recommendation_count: Option<SentCount>,
     unacked_uploads: Vec<(OutcomeQuery, Round, UpdateUndo)>,
-    /// That version took every listing before this round for its own, which could hide a lost session.
-    _unknown_end_round: Round,
+    unknown_end_round: Round,
     awaits_ratings: bool,
     min_index_version: Version,
     is_opted_out: bool,
@@ -121,6 +122,7 @@ impl State {
             awaits_ratings: false,
             min_index_version: Version::default(),
             is_opted_out: false,
+            unknown_end_round: Round(0),
         }
     }
 
@@ -191,6 +193,7 @@ impl From<Format5State> for State {
             awaits_ratings: old.awaits_ratings,
             min_index_version: old.min_index_version,
             is_opted_out: old.is_opted_out,
+            unknown_end_round: old.unknown_end_round,
             ..Self::new(old.deployment_id, old.device_seed)
         }
     }

@@ -103,24 +103,53 @@ async fn the_expired_first_session_of_each_earlier_format_is_sent_again() {
     }
 }
 
+/// Once 0.5.0 has learned that a discarded upload is listed, it keeps only the end of that upload's window, here round 16.
+fn open_state_with_forgotten_upload(cluster: &MockCluster) -> Phone {
+    let (mut bytes, id) = (read_state(cluster, DISCARDED_UPLOAD), DISCARDED_UPLOAD_ID.parse::<UploadId>().unwrap());
+    let id_offset = bytes.windows(id.0.len()).position(|window| window == id.0).unwrap();
+    let end_round_offset = id_offset - 32;
+    bytes[end_round_offset - size_of::<u32>()..].fill(0);
+    bytes[end_round_offset] = 16;
+    cluster.lock().lists[0].push(id);
+    cluster.lock().publish_version();
+    open_state(cluster, bytes)
+}
+
+/// Publishes an upload of another state, and returns the `withheld_rating_count` of the next session.
+async fn count_withheld_after_lost_upload(cluster: &MockCluster, phone: &mut Phone) -> u32 {
+    cluster.lock().publish_version();
+    cluster.lock().lists.last_mut().unwrap().push(UploadId::default());
+    cluster.lock().publish_version();
+    phone.run_session(&create_ratings(100)).await.unwrap().withheld_rating_count
+}
+
+#[tokio::test]
+async fn a_state_of_0_5_0_that_has_forgotten_its_discarded_upload_withholds_nothing() {
+    let cluster = crate::lost_history::start_cluster(Default::default());
+    let mut phone = open_state_with_forgotten_upload(&cluster);
+    assert_eq!(phone.run_session(&create_ratings(4)).await.unwrap().withheld_rating_count, 0);
+    assert_ne!(count_withheld_after_lost_upload(&cluster, &mut phone).await, 0, "the window outlasts an ack");
+}
+
+#[tokio::test]
+async fn a_state_of_0_5_0_finds_a_lost_upload_after_the_window_of_its_forgotten_one() {
+    let cluster = crate::lost_history::start_cluster(Default::default());
+    let mut phone = open_state_with_forgotten_upload(&cluster);
+    (0..14).for_each(|_| cluster.lock().publish_version());
+    assert_ne!(count_withheld_after_lost_upload(&cluster, &mut phone).await, 0);
+}
+
 mod known_issues {
     use super::*;
 
-    /// Once 0.5.0 has learned that a discarded upload is listed, it keeps only the end of that upload's window.
+    /// The state has nothing that tells the two uploads apart.
     #[tokio::test]
     #[ignore = "known issue"]
-    #[should_panic(expected = "the phone takes its own upload for a lost one")]
-    async fn a_state_of_0_5_0_that_has_forgotten_its_discarded_upload_withholds_nothing() {
-        let (cluster, id) =
-            (crate::lost_history::start_cluster(Default::default()), DISCARDED_UPLOAD_ID.parse::<UploadId>().unwrap());
-        let mut bytes = read_state(&cluster, DISCARDED_UPLOAD);
-        let id_offset = bytes.windows(id.0.len()).position(|window| window == id.0).unwrap();
-        let end_round_offset = id_offset - 32;
-        bytes[end_round_offset - size_of::<u32>()..].fill(0);
-        bytes[end_round_offset] = 16;
-        cluster.lock().lists[0].push(id);
-        cluster.lock().publish_version();
-        let report = open_state(&cluster, bytes).run_session(&create_ratings(4)).await.unwrap();
-        assert_eq!(report.withheld_rating_count, 0, "the phone takes its own upload for a lost one");
+    #[should_panic(expected = "the phone takes a lost upload for its own")]
+    async fn a_state_of_0_5_0_finds_a_lost_upload_in_the_window_of_its_forgotten_one() {
+        let cluster = crate::lost_history::start_cluster(Default::default());
+        let mut phone = open_state_with_forgotten_upload(&cluster);
+        let withheld_count = count_withheld_after_lost_upload(&cluster, &mut phone).await;
+        assert_ne!(withheld_count, 0, "the phone takes a lost upload for its own");
     }
 }
