@@ -27,7 +27,6 @@ So the phone withholds, counts that in `withheld_rating_count`, and lets the app
 - Letting one of two devices with one subject stop uploading. It helps only if their sessions strictly alternate.
 
 An upload whose lists are deleted before the phone asks for its expiry stays in the history, because the table of listings can have gaps.
-A tester had a primary and a worker, both paused and cut off, answer that a listed subject has no listing. The primary compares its ledger only with that worker's version, and the query should carry the fetched one.
 
 **Cost.** The ledger keeps 8 bytes beside the 16 of each upload in the last `max_staleness` rounds: 26 MB for 16 rounds of 200,000, also in each checkpoint. Each publication sorts
 and hashes one round of them, whose time was not measured. A reinstalled phone waits until its subject's last upload is published, and fetches again. A phone of 0.5.0 loses that one session instead. The phone's

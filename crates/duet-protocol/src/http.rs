@@ -26,7 +26,8 @@ pub const OUTCOME_PATH: &str = "/v2/outcome";
 pub const EXPIRY_PATH: &str = "/v2/expiry";
 /// `POST` an encoded [`ListingQuery`](crate::ListingQuery) with a bearer token: an optional [`SignedListing`](crate::SignedListing).
 pub const LAST_LISTING_PATH: &str = "/v2/last-listing";
-/// Like [`LAST_LISTING_PATH`], which phones of 0.5.0 use, with a [`NamedListing`](crate::NamedListing).
+/// Like [`LAST_LISTING_PATH`], which phones of 0.5.0 use, with a [`NamedListingQuery`](crate::NamedListingQuery) and a
+/// [`NamedListing`](crate::NamedListing).
 pub const NAMED_LISTING_PATH: &str = "/v2/named-listing";
 /// `GET` with `/N` or `/latest` appended: a [`SignedVersion`](crate::SignedVersion) in JSON.
 pub const VERSIONS_PATH: &str = "/v2/versions";

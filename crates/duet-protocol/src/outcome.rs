@@ -60,6 +60,20 @@ impl ListingQuery {
     pub const ENCODED_BYTES: usize = 1 + 8;
 }
 
+/// A [`ListingQuery`] for a [`NamedListing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedListingQuery {
+    /// Every upload that the state knows can only be in an earlier round.
+    pub min_round: Round,
+    /// The version that the session trains on. A ledger that lacks it does not answer.
+    pub fetched_version: Version,
+}
+
+impl NamedListingQuery {
+    /// The length of the encoding, with its version byte.
+    pub const ENCODED_BYTES: usize = 1 + 8 + 8;
+}
+
 /// The latest listed upload of one subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LastListing {

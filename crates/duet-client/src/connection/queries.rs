@@ -6,8 +6,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use duet_protocol::http::{EXPIRY_PATH, NAMED_LISTING_PATH, OUTCOME_PATH};
 use duet_protocol::{
-    ACK_BYTES, Expiry, ListingQuery, NamedListing, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES, SignedListing,
-    decode, encode, select_token,
+    ACK_BYTES, Expiry, NamedListing, NamedListingQuery, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES,
+    SignedListing, decode, encode, select_token,
 };
 use futures::{StreamExt, stream};
 
@@ -55,7 +55,7 @@ impl Connection {
         &self,
         worker: &Worker,
         token: &str,
-        query: ListingQuery,
+        query: NamedListingQuery,
     ) -> Result<Option<NamedListing>, Error> {
         let body =
             self.post_query(worker, NAMED_LISTING_PATH, token, &query, SignedListing::MAX_RESPONSE_BYTES).await?;

@@ -3,7 +3,7 @@
 //! A session asks for the subject's last listing after its fetch, and the ledger lists its upload only if no other one follows
 //! the fetched version. So the state that seals an upload accounts for all earlier ones, and the last listing decides alone.
 
-use duet_protocol::{ListingQuery, NamedListing, OutcomeQuery, Round};
+use duet_protocol::{NamedListing, NamedListingQuery, OutcomeQuery, Round, Version};
 
 use super::Phone;
 use super::expiry::compute_end_round;
@@ -28,8 +28,8 @@ impl Phone {
         self.has_complete_ratings = true;
     }
 
-    /// Asks the operators for the subject's last listed upload. It fails unless the outbox is empty.
-    pub(super) async fn check_history(&self) -> Result<HistoryCheck, Error> {
+    /// Asks the operators for the subject's last listed upload, as of `fetched_version` or later. It fails unless the outbox is empty.
+    pub(super) async fn check_history(&self, fetched_version: Version) -> Result<HistoryCheck, Error> {
         let read = self.store.read(|state| match state.outbox {
             Some(_) => Err(Error::OutboxFull),
             None => {
@@ -37,7 +37,8 @@ impl Phone {
             }
         });
         let (min_round, unknown_end_round, abandoned_uploads) = read.await?;
-        let (query, connection, token) = (ListingQuery { min_round }, &self.connection, self.get_token()?);
+        let (query, connection, token) =
+            (NamedListingQuery { min_round, fetched_version }, &self.connection, self.get_token()?);
         let send = |worker| async move { connection.query_last_listing(&worker, token, query).await };
         let listing = self.retry_attempt(None, send).await?;
         let lost_session_count = match listing {

@@ -244,7 +244,7 @@ impl Phone {
         } = input;
         // The caller may have changed the input, and a repeated row would exceed the bound on an update's norm.
         validate_ratings(self.connection.get_deployment(), &ratings)?;
-        let check = self.check_history().await?;
+        let check = self.check_history(version).await?;
         if let Some(round) = check.get_round().filter(|round| round.get_output_version() > version) {
             // The next request must not show the time of this write.
             self.draw_resume_time();

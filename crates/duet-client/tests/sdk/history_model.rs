@@ -62,7 +62,7 @@ impl Model {
         let (listed_uploads, query_count, request_count) = {
             let mut operators = self.cluster.lock();
             operators.upload_fault = fault;
-            (operators.lists.concat(), operators.listing_query_count, operators.requests.len())
+            (operators.lists.concat(), operators.listing_queries.len(), operators.requests.len())
         };
         let device = &mut self.devices[0];
         let result = match is_cancelled {
@@ -84,7 +84,7 @@ impl Model {
             .iter()
             .filter(|request| request.get_header().kind == RequestKind::Upload);
         device.known_uploads.extend(uploads.map(|request| request.get_upload_id()));
-        if operators.listing_query_count > query_count
+        if operators.listing_queries.len() > query_count
             && !listed_uploads.iter().all(|id| device.known_uploads.contains(id))
         {
             device.known_uploads.extend(listed_uploads);

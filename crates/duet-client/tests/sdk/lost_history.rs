@@ -71,6 +71,14 @@ async fn a_listed_upload_without_an_ack_is_no_lost_session() {
 }
 
 #[tokio::test]
+async fn a_listing_query_names_the_fetched_version() {
+    let cluster = start_cluster(Settings::default());
+    cluster.lock().publish_version();
+    cluster.create_phone().0.run_session(&[]).await.unwrap();
+    assert_eq!(cluster.lock().listing_queries[0].fetched_version, Version(1));
+}
+
+#[tokio::test]
 async fn the_leader_alone_cannot_make_a_phone_withhold_its_rows() {
     let (cluster, storage, ratings) = (start_cluster(Settings::default()), MemoryStorage::default(), create_ratings(2));
     cluster.lock().lists[0].push(UploadId::default());

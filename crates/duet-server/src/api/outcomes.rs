@@ -17,10 +17,10 @@ define_methods! {
     Worker SignExpiry { query: OutcomeQuery, token: String } -> Result<Result<Signature, Failure>, Failure>, callers: [PEER_WORKER];
     /// Returns what the published versions of a current ledger show about an upload.
     Primary GetUploadStatus { upload_id: UploadId, device: DeviceId, base_version: Version } -> UploadStatus, callers: [WORKER];
-    /// Returns the latest listed upload of a device. It fails unless the ledger has published the versions before `next_version`.
-    Primary GetLastListing { device: DeviceId, next_version: Version } -> Option<Listing>, callers: [WORKER];
+    /// Returns the ledger's next version and a device's latest listed upload. It fails unless the ledger has published the versions before `next_version`.
+    Primary GetLastListing { device: DeviceId, next_version: Version } -> (Version, Option<Listing>), callers: [WORKER];
     /// Helper: signs the latest listed upload of the token's subject, in both forms.
-    Worker SignLastListing { token: String } -> Result<Option<(SignedListing, SignedListing<NamedListing>)>, Failure>, callers: [PEER_WORKER];
+    Worker SignLastListing { token: String, fetched_version: Version } -> Result<Option<(SignedListing, SignedListing<NamedListing>)>, Failure>, callers: [PEER_WORKER];
     /// Looks for an upload in the list of a published round.
     Worker SearchList { round: Round, list_hash: Digest, upload_id: UploadId } -> Option<InclusionProof>, callers: [WORKER];
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use duet_control::Screening;
 use duet_ledger::{Chain, UploadStatus};
+use duet_protocol::Version;
 
 use super::term::PrimaryState;
 use crate::api::{GetLastListing, GetUploadStatus, Listing, ScreenUploads};
@@ -31,12 +32,15 @@ impl PrimaryState {
 
     /// Every session asks this. The ledger keeps out an upload that a later round supersedes, so this needs no confirmation
     /// by a quorum.
-    pub(super) async fn handle_get_last_listing(self: Arc<Self>, request: GetLastListing) -> Result<Option<Listing>> {
+    pub(super) async fn handle_get_last_listing(
+        self: Arc<Self>,
+        request: GetLastListing,
+    ) -> Result<(Version, Option<Listing>)> {
         if !self.is_synchronized() {
             self.wait_until_synchronized().await?;
         }
         let (actual, expected) = (self.coordinator.read_chain(Chain::get_next_version), request.next_version);
         ensure!(actual >= expected, "this primary has next_version={actual}, expected at least {expected}");
-        self.coordinator.listings.find_listing(request.device)
+        Ok((actual, self.coordinator.listings.find_listing(request.device)?))
     }
 }

@@ -19,8 +19,8 @@ use duet_protocol::http::{
     ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{
-    ListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion, Version, decode,
-    encode,
+    ListingQuery, NamedListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion,
+    Version, decode, encode,
 };
 use duet_transport::Side;
 use futures::FutureExt;
@@ -345,8 +345,14 @@ async fn post_expiry_query(State(api): ApiState, head: Parts, body: Body) -> Res
 }
 
 async fn post_listing_query(State(api): ApiState, is_named: bool, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {
-    let (token, permit) = api.admit_request(&head, ListingQuery::ENCODED_BYTES)?;
-    let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
+    let max_bytes = if is_named { NamedListingQuery::ENCODED_BYTES } else { ListingQuery::ENCODED_BYTES };
+    let (token, permit) = api.admit_request(&head, max_bytes)?;
+    let bytes = permit.read_body(&api.identity.deployment, body, 0).await?;
+    let query = if is_named {
+        decode(&bytes)?
+    } else {
+        NamedListingQuery { min_round: decode::<ListingQuery>(&bytes)?.min_round, fetched_version: Version(0) }
+    };
     let (listing, named_listing) = api.ingest.handle_listing_query(query, token).await?.unzip();
     Ok(if is_named { encode(&named_listing) } else { encode(&listing) })
 }

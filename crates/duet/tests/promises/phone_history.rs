@@ -6,7 +6,8 @@ use duet_local::NodeRole;
 use duet_model::{COUNT_LANE, Rule};
 use duet_protocol::http::LAST_LISTING_PATH;
 use duet_protocol::{
-    LastListing, ListingQuery, OutcomeQuery, Party, Round, SignedListing, decode, encode, select_token,
+    LastListing, ListingQuery, NamedListingQuery, OutcomeQuery, Party, Round, SignedListing, decode, encode,
+    select_token,
 };
 use rand::SeedableRng;
 
@@ -139,6 +140,23 @@ async fn a_phone_of_0_5_0_gets_its_listing_without_a_name() {
     let signed = wait_until_ok(read_listing).await.unwrap();
     let listing = signed.verify(cluster.nodes.get_deployment(), select_token(token, Party::Helper)).unwrap();
     assert_eq!(listing, LastListing { round: Round(0), upload_count: 1 });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_lacks_the_fetched_version_answers_no_listing_query() {
+    let cluster = start_cluster(1).await;
+    publish_other_rounds(&cluster, 1).await;
+    let phone = open_phone(&cluster, &MemoryStorage::default());
+    let (connection, token) = (phone.get_connection(), phone.get_token().unwrap());
+    for (fetched_version, expected) in [(Version(1), Ok(None)), (Version(2), Err(Some(ErrorCode::UnknownVersion)))] {
+        let query = NamedListingQuery { min_round: Round(0), fetched_version };
+        let send =
+            async || match connection.query_last_listing(&connection.choose_worker(None).await?, token, query).await {
+                Err(error) if matches!(error.get_code(), None | Some(ErrorCode::Unavailable)) => Err(error),
+                result => Ok::<_, Error>(result.map_err(|error| error.get_code())),
+            };
+        assert_eq!(wait_until_ok(send).await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -72,7 +72,7 @@ pub struct Operators {
     pub has_one_subject: bool,
     /// The rows that each upload of that subject changes, whether it is listed or not.
     pub changed_rows: BTreeMap<UploadId, Vec<u32>>,
-    pub listing_query_count: usize,
+    pub listing_queries: Vec<NamedListingQuery>,
     /// This many of the first listings name no upload, like those of 0.5.0.
     pub unnamed_listing_count: usize,
     /// The fault of the next upload, before any of `faults`.
@@ -150,7 +150,7 @@ impl Operators {
             scheduled_restores: VecDeque::new(),
             has_one_subject: false,
             changed_rows: BTreeMap::new(),
-            listing_query_count: 0,
+            listing_queries: Vec::new(),
             unnamed_listing_count: 0,
             upload_fault: None,
             forges_statements: false,
@@ -239,8 +239,8 @@ impl Operators {
         Ok(encode(&self.derive_receipt_key(!self.forges_statements).sign(self.deployment.get_id(), &Expiry(query))))
     }
 
-    pub(super) fn answer_listing_query(&mut self, _: ListingQuery) -> Result<Vec<u8>, ErrorCode> {
-        self.listing_query_count += 1;
+    pub(super) fn answer_listing_query(&mut self, query: NamedListingQuery) -> Result<Vec<u8>, ErrorCode> {
+        self.listing_queries.push(query);
         let index = self.lists.iter().rposition(|list| !list.is_empty()).filter(|_| self.has_one_subject);
         let upload_count = self.lists.concat().len() as u32;
         let listing = index.map(|index| NamedListing {
