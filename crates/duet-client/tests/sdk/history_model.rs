@@ -118,7 +118,7 @@ impl Model {
             "cancel" => _ = self.run_session(None, true).await,
             "lose the ack" => _ = self.run_session(Some(Fault::LostResponse), false).await,
             "reject" => _ = self.run_session(Some(Fault::Error(ErrorCode::InvalidProof)), false).await,
-            "reject falsely" => _ = self.run_session(Some(Fault::FalseRejection), false).await,
+            "reject falsely" => _ = self.run_session(Some(Fault::UnconditionalRejection), false).await,
             "opt out and in" => {
                 let mut phone = self.open_phone();
                 phone.opt_out().await.unwrap();

@@ -1,5 +1,7 @@
 //! A listener counts once in each rated row, whether the phone's upload expires or the phone loses its state.
 
+use std::collections::BTreeSet;
+
 use duet_client::{Error, ErrorCode, MemoryStorage, Phone, Rating, Storage, Version};
 use duet_config::PARTIES;
 use duet_local::NodeRole;
@@ -235,7 +237,11 @@ async fn a_listing_that_no_log_has_outlasts_the_replacement_of_each_disk_in_turn
         cluster.nodes.start(node.id).unwrap();
         cluster.nodes.wait_until_ready().await.unwrap();
         let bytes = std::fs::read(node.data_directory.join("listings-v2")).unwrap();
-        assert!(bytes.chunks_exact(28).any(|record| record[..8] == fields[..8]), "{} lacks the listing", node.id);
+        // A record with a count of 0 states the coverage, and a listing of 0.5.0 has zeros for its upload's prefix.
+        let entries =
+            bytes.chunks_exact(28).filter(|record| record[20..24] != [0; 4]).map(|record| record[..24].to_vec());
+        let expected = [&fields[..8], &[0; 8], &fields[8..]].concat();
+        assert_eq!(BTreeSet::from_iter(entries), BTreeSet::from([expected]), "{}", node.id);
     }
     publish_other_rounds(&cluster, 1).await;
     let mut phone = open_phone(&cluster, &MemoryStorage::default());

@@ -24,6 +24,8 @@ pub enum Fault {
     LostResponse,
     /// Commits, then answers that the upload has expired.
     FalseRejection,
+    /// Commits only if the upload can enter a round, and answers that it has expired in either case.
+    UnconditionalRejection,
     /// Answers 502 without problem details, as a proxy would.
     BadGateway,
     /// Appends 1 MiB to the response.
@@ -309,6 +311,10 @@ impl Operators {
         match (fault, kind) {
             (Some(Fault::Error(code)), _) => Err(code),
             (Some(Fault::FalseRejection), RequestKind::Upload) => {
+                self.commit_upload(&request);
+                Err(ErrorCode::Expired)
+            }
+            (Some(Fault::UnconditionalRejection), RequestKind::Upload) => {
                 self.deliver_upload(&request);
                 Err(ErrorCode::Expired)
             }

@@ -84,7 +84,7 @@ impl AnswerChecker {
                     let max_staleness = self.topology.deployment.get_parameters().max_staleness;
                     let end_round = Round(uploads[&id].base_version.0 + u64::from(max_staleness));
                     let precedes_change = changes.has_change_between(uploads[&id].base_version, chain.open_round);
-                    let is_superseded = chain.is_superseded(&uploads[&id], chain.open_round);
+                    let is_superseded = chain.is_superseded(&uploads[&id], chain.oldest_unpublished_round);
                     let has_expired = *code == ErrorCode::Expired
                         && (end_round <= chain.open_round || precedes_change || is_superseded);
                     let is_out_of_range = *code == ErrorCode::OutOfRange && !uploads[&id].is_in_range;

@@ -18,6 +18,7 @@ pub struct ChainChecker {
     pub blocks: Vec<(BlockHeader, Duration)>,
     batches: BTreeMap<Round, Vec<Arc<Batch>>>,
     pub open_round: Round,
+    pub oldest_unpublished_round: Round,
     /// The highest block that the leader has committed.
     leader_height: u64,
     /// The block that only the helper had committed when it lost its ledger. The leader may still void it.
@@ -31,6 +32,7 @@ impl ChainChecker {
             blocks: Vec::new(),
             batches: BTreeMap::new(),
             open_round: Round(0),
+            oldest_unpublished_round: Round(0),
             leader_height: 0,
             forgotten_height: None,
         }
@@ -83,6 +85,7 @@ impl ChainChecker {
             self.check_round(round, uploads);
         }
         self.open_round = chain.get_open_round();
+        self.oldest_unpublished_round = Round(chain.get_next_version().0.saturating_sub(1));
         Some(new_batches)
     }
 
