@@ -13,7 +13,7 @@ has sealed, nothing is lost, and otherwise every current rating may have been se
 | The leader withholds the upload, from its table of listings | The helper could not sign the expiry, because that table is no co-signed state. |
 | Reject at once, and never sign the expiry | A phone of 0.5.0 then takes the other device's listing for its own, and repeats its other ratings. |
 | Reject at once, and sign after the publication | The same happens if it trains before the signature exists. |
-| **Decline until the other upload is published, then expire** | Chosen. The signature exists when the phone asks. A phone of 0.5.0 undoes the upload, finds the listing, and withholds its ratings. |
+| **Decline until the other upload is published, then expire** | Chosen. A phone of 0.5.0 gets the signature when it asks, undoes the upload, finds the listing, and withholds its ratings. Later ones await an expiry [for every subject](bugs/expiry-of-a-superseded-upload-names-no-subject.md). |
 | Recognize a listing by the round of `/v2/outcome` | It fails once the lists are deleted, and the leader alone can deny it. It remains for the listings of 0.5.0, which name no upload. |
 
 The rule does not apply under `app_supplied`, which has no history. Rounds of earlier rules have no recorded devices, so the upgrade expires the uploads from before the latest version.

@@ -59,6 +59,7 @@ pub enum Domain {
     QualityModel = 89,
     ExpirySignature = 96,
     ListingSignature = 97,
+    FinalExpirySignature = 98,
 }
 
 /// Hashes the domain byte followed by the Borsh encoding of `value`.

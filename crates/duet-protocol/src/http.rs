@@ -24,6 +24,9 @@ pub const UPLOAD_PATH: &str = "/v2/upload";
 pub const OUTCOME_PATH: &str = "/v2/outcome";
 /// `POST` an encoded [`OutcomeQuery`](crate::OutcomeQuery) with a bearer token: the helper's encoded signed expiry.
 pub const EXPIRY_PATH: &str = "/v2/expiry";
+/// The query string of [`EXPIRY_PATH`] that asks for an [`Expiry`](crate::Expiry), and not for a
+/// [`SubjectExpiry`](crate::SubjectExpiry).
+pub const FINAL_EXPIRY_QUERY: &str = "final=true";
 /// `POST` an encoded [`ListingQuery`](crate::ListingQuery) with a bearer token: an optional [`SignedListing`](crate::SignedListing).
 pub const LAST_LISTING_PATH: &str = "/v2/last-listing";
 /// Like [`LAST_LISTING_PATH`], which phones of 0.5.0 use, with a [`NamedListingQuery`](crate::NamedListingQuery) and a

@@ -32,12 +32,13 @@ impl OutcomeQuery {
     }
 }
 
-/// The helper's statement that an upload is in no round and can enter none. It signs this with its receipt key.
+/// The helper's statement that an upload is in no round and can enter none, under any subject. It signs this with its
+/// receipt key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Expiry(pub OutcomeQuery);
 
 impl Signable for Expiry {
-    const DOMAIN: Domain = Domain::ExpirySignature;
+    const DOMAIN: Domain = Domain::FinalExpirySignature;
     const NAME: &'static str = "expiry";
 }
 
@@ -46,6 +47,15 @@ impl Expiry {
     pub fn verify(&self, deployment: &Deployment, signature: &Signature) -> Result<(), Error> {
         deployment.get_profile(Party::Helper).keys.receipt.verify(deployment.get_id(), self, signature)
     }
+}
+
+/// What phones of 0.5.0 get instead of an [`Expiry`]. It holds only for the subject of the query's token, which it does not name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct SubjectExpiry(pub OutcomeQuery);
+
+impl Signable for SubjectExpiry {
+    const DOMAIN: Domain = Domain::ExpirySignature;
+    const NAME: &'static str = "expiry for one subject";
 }
 
 /// Asks whether the subject of the bearer token has an upload that the phone's state does not know.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use duet_protocol::http::{EXPIRY_PATH, NAMED_LISTING_PATH, OUTCOME_PATH};
+use duet_protocol::http::{EXPIRY_PATH, FINAL_EXPIRY_QUERY, NAMED_LISTING_PATH, OUTCOME_PATH};
 use duet_protocol::{
     ACK_BYTES, Expiry, NamedListing, NamedListingQuery, OutcomeQuery, Party, Request, SIGNED_EXPIRY_BYTES,
     SignedListing, decode, encode, select_token,
@@ -43,7 +43,8 @@ impl Connection {
 
     /// Asks once for the [`Expiry`] of an upload, and succeeds only if the helper has signed it.
     pub async fn query_expiry(&self, worker: &Worker, token: &str, query: &OutcomeQuery) -> Result<(), Error> {
-        let body = self.post_query(worker, EXPIRY_PATH, token, query, SIGNED_EXPIRY_BYTES).await?;
+        let path = format!("{EXPIRY_PATH}?{FINAL_EXPIRY_QUERY}");
+        let body = self.post_query(worker, &path, token, query, SIGNED_EXPIRY_BYTES).await?;
         let result =
             decode(&body).and_then(|signature| Expiry(query.clone()).verify(self.get_deployment(), &signature));
         result.map_err(|cause| worker.reject_response(cause))

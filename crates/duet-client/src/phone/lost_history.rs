@@ -3,6 +3,7 @@
 //! A session asks for the subject's last listing after its fetch, and the ledger lists its upload only if no other one follows
 //! the fetched version. So the state that seals an upload accounts for all earlier ones, and the last listing decides alone.
 
+use duet_model::Settings;
 use duet_protocol::{NamedListing, NamedListingQuery, OutcomeQuery, Round, Version};
 
 use super::Phone;
@@ -17,6 +18,7 @@ pub(super) struct HistoryCheck {
     /// If another state has sealed that upload, the number of sessions that the subject may have run.
     lost_session_count: Option<u32>,
     has_complete_ratings: bool,
+    settings: Settings,
 }
 
 impl Phone {
@@ -41,16 +43,16 @@ impl Phone {
             (NamedListingQuery { min_round, fetched_version }, &self.connection, self.get_token()?);
         let send = |worker| async move { connection.query_last_listing(&worker, token, query).await };
         let listing = self.retry_attempt(None, send).await?;
+        let settings = connection.get_deployment().get_parameters().learning.clone();
         let lost_session_count = match listing {
             Some(listing) if listing.round < unknown_end_round => None,
             Some(listing) if !self.is_own_listing(listing, &abandoned_uploads).await? => {
                 // The operators' count is only a lower bound, so nothing of a privacy budget is known to remain.
-                let noise = &connection.get_deployment().get_parameters().learning.noise;
-                Some(listing.upload_count.max(noise.as_ref().map_or(0, |noise| noise.max_session_count)))
+                Some(listing.upload_count.max(settings.noise.as_ref().map_or(0, |noise| noise.max_session_count)))
             }
             _ => None,
         };
-        Ok(HistoryCheck { listing, lost_session_count, has_complete_ratings: self.has_complete_ratings })
+        Ok(HistoryCheck { listing, lost_session_count, has_complete_ratings: self.has_complete_ratings, settings })
     }
 
     /// Returns whether `listing` is of one of the uploads that `queries` name.
@@ -88,14 +90,19 @@ impl HistoryCheck {
         if let Some(round) = self.get_round() {
             state.participation.record_listing(round.0);
         }
-        if self.lost_session_count.is_some() {
-            // A lost session may have sent the rows of an expired upload again.
-            state.unacked_uploads.clear();
-        } else if !state.awaits_ratings {
+        if self.lost_session_count.is_none() && !state.awaits_ratings {
             return;
         }
+        let mut acked_history = state.participation.clone();
+        if self.lost_session_count.is_some() {
+            // A lost session may have sent the rows of these uploads, so they are never undone, and count as withheld.
+            for upload in state.unacked_uploads.drain(..).rev() {
+                acked_history.undo_update(&upload.undo, &self.settings);
+            }
+        }
         let min_session_count = self.lost_session_count.unwrap_or_default();
-        let row_count = state.participation.record_lost_sessions(min_session_count, rated_row_indices);
+        let row_count = acked_history.record_lost_sessions(min_session_count, rated_row_indices);
+        state.participation.record_lost_sessions(min_session_count, rated_row_indices);
         state.withheld_rating_count = state.withheld_rating_count.saturating_add(row_count);
         state.awaits_ratings = rated_row_indices.is_empty() && !self.has_complete_ratings;
     }

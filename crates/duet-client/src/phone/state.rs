@@ -12,7 +12,7 @@ const STATE_FORMAT_VERSION: u8 = 6;
 /// Zeros pad all but the sealed upload to a multiple of this, so that the time of a write shows only whether the phone has
 /// trained on more than about 2,000 rows.
 const PADDING_UNIT_BYTES: usize = 64 << 10;
-/// Each costs a session one small request, until a later upload is published. Beyond it the oldest stays in the history for good.
+/// Each costs a session one small request, until no round can hold it. Beyond it the oldest stays in the history for good.
 const MAX_UNACKED_UPLOAD_COUNT: usize = 64;
 /// A count ends at this age even if its round does not, because the round may be unable to fill without this phone.
 const MAX_COUNT_AGE: Duration = Duration::from_hours(24);

@@ -18,6 +18,11 @@ pub enum UploadStatus {
         /// The first round that need not be searched.
         end: Round,
     },
+    /// The upload is [`Self::Closed`] for this device only. An upload names no subject, so another one can still have it listed.
+    Superseded {
+        /// The first round that need not be searched.
+        end: Round,
+    },
 }
 
 impl Chain {
@@ -34,12 +39,14 @@ impl Chain {
         let is_superseded = base_version >= min_base_version
             && summary.excludes_superseded(self.deployment.get_parameters())
             && self.is_published_since(device, base_version);
-        if summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change && !is_superseded {
+        let is_window_open = summary.counters.get_oldest_unpublished_round() < window.end && !precedes_change;
+        if is_window_open && !is_superseded {
             return UploadStatus::Undecided;
         }
         // The search must reach a void round, whose record shows that an operator may have seen the upload in a sum.
         let void_round = (window.start.0..window.end.0).map(Round).rfind(|round| self.is_round_void(*round));
         let end = void_round.map_or(Round(0), |round| Round(round.0 + 1));
-        UploadStatus::Closed { end: window.end.min(summary.get_oldest_listed_round(max_staleness)).max(end) }
+        let end = window.end.min(summary.get_oldest_listed_round(max_staleness)).max(end);
+        if is_window_open { UploadStatus::Superseded { end } } else { UploadStatus::Closed { end } }
     }
 }

@@ -302,7 +302,7 @@ impl Disclosures {
             for (id, base_version) in acks.iter().filter(|(id, _)| self.summed_rounds.get(id) == Some(round)) {
                 let status = chain.get_upload_status(*id, duet_protocol::DeviceId(id.0), *base_version);
                 assert!(
-                    !matches!(status, UploadStatus::Closed { end } if end <= *round),
+                    !matches!(status, UploadStatus::Closed { end } | UploadStatus::Superseded { end } if end <= *round),
                     "a summed upload would expire"
                 );
             }

@@ -21,7 +21,7 @@ fn create_own_upload(number: u64, base_version: u64) -> CheckedUpload {
 
 fn is_closed(pair: &LedgerPair, upload: &CheckedUpload) -> bool {
     let status = pair.helper.get_chain().get_upload_status(upload.id, upload.device, upload.base_version);
-    matches!(status, UploadStatus::Closed { .. })
+    matches!(status, UploadStatus::Closed { .. } | UploadStatus::Superseded { .. })
 }
 
 #[test]
@@ -76,11 +76,11 @@ fn the_upgrade_admits_no_upload_that_a_round_of_earlier_rules_supersedes() {
 mod known_issues {
     use super::*;
 
-    /// An upload does not name its subject, and neither does its expiry.
+    /// Such a phone needs the expiry of a superseded upload at once, and neither of them names a subject.
     #[test]
     #[ignore = "known issue"]
     #[should_panic(expected = "an expired upload is listed")]
-    fn an_upload_that_expires_for_one_subject_is_listed_for_no_other() {
+    fn the_expiry_for_a_phone_of_0_5_0_holds_for_every_subject() {
         let mut pair = create_pair(Rule::Ranking, Rules::LATEST);
         pair.submit_uploads(&[create_own_upload(1, 0)]);
         pair.complete_rounds(1);

@@ -13,8 +13,8 @@ use crate::Failure;
 define_methods! {
     /// Helper: signs a receipt with which the ledger acks an upload if it is in a round, and never adds it to one.
     Worker SignQueryReceipt { query: OutcomeQuery, token: String } -> Result<Signed<Receipt>, Failure>, callers: [PEER_WORKER];
-    /// Helper: signs that an upload is in no round and can enter none. The inner failure says why no worker would.
-    Worker SignExpiry { query: OutcomeQuery, token: String } -> Result<Result<Signature, Failure>, Failure>, callers: [PEER_WORKER];
+    /// Helper: signs that an upload is in no round and can enter none, under any subject if `is_final`. The inner failure says why no worker would.
+    Worker SignExpiry { query: OutcomeQuery, is_final: bool, token: String } -> Result<Result<Signature, Failure>, Failure>, callers: [PEER_WORKER];
     /// Returns what the published versions of a current ledger show about an upload.
     Primary GetUploadStatus { upload_id: UploadId, device: DeviceId, base_version: Version } -> UploadStatus, callers: [WORKER];
     /// Returns the ledger's next version and a device's latest listed upload. It fails unless the ledger has published the versions before `next_version`.

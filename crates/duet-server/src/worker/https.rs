@@ -14,9 +14,9 @@ use bytes::Bytes;
 use duet_control::{Pacer, WorkerState};
 use duet_ledger::BlobId;
 use duet_protocol::http::{
-    BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, LAST_LISTING_PATH,
-    LISTS_PATH, NAMED_LISTING_PATH, OUTCOME_PATH, PAGES_PATH, REFUSAL_TICKET_HEADER, SERVICE_PATH, ServiceInfo,
-    ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
+    BUSY_ROUND_HEADER, DEVICE_LIMIT_WINDOW, EXPIRY_PATH, Endpoint, ErrorCode, FETCH_PATH, FINAL_EXPIRY_QUERY,
+    LAST_LISTING_PATH, LISTS_PATH, NAMED_LISTING_PATH, OUTCOME_PATH, PAGES_PATH, REFUSAL_TICKET_HEADER, SERVICE_PATH,
+    ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{
     ListingQuery, NamedListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion,
@@ -341,7 +341,8 @@ async fn post_expiry_query(State(api): ApiState, head: Parts, body: Body) -> Res
     let (token, permit) = api.admit_request(&head, OutcomeQuery::ENCODED_BYTES)?;
     let query = decode(&permit.read_body(&api.identity.deployment, body, 0).await?)?;
     let _read_permit = api.admission.admit_public_read().await?;
-    Ok(encode(&api.ingest.handle_expiry_query(query, token).await?))
+    let is_final = head.uri.query() == Some(FINAL_EXPIRY_QUERY);
+    Ok(encode(&api.ingest.handle_expiry_query(query, is_final, token).await?))
 }
 
 async fn post_listing_query(State(api): ApiState, is_named: bool, head: Parts, body: Body) -> Result<Vec<u8>, Failure> {

@@ -88,7 +88,7 @@ async fn forward_query(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    forward_request(&worker.cluster, uri.path(), &headers, &body).await
+    forward_request(&worker.cluster, uri.path_and_query().unwrap().as_str(), &headers, &body).await
 }
 
 async fn apply_and_reject_upload(

@@ -6,10 +6,10 @@ use duet_client::{Error, ErrorCode, MemoryStorage, Phone, Rating, Storage, Versi
 use duet_config::PARTIES;
 use duet_local::NodeRole;
 use duet_model::{COUNT_LANE, Rule};
-use duet_protocol::http::LAST_LISTING_PATH;
+use duet_protocol::http::{EXPIRY_PATH, LAST_LISTING_PATH};
 use duet_protocol::{
-    LastListing, ListingQuery, NamedListingQuery, OutcomeQuery, Party, Round, SignedListing, decode, encode,
-    select_token,
+    LastListing, ListingQuery, NamedListingQuery, OutcomeQuery, Party, Round, Signature, SignedListing, SubjectExpiry,
+    decode, encode, select_token,
 };
 use rand::SeedableRng;
 
@@ -124,8 +124,37 @@ async fn an_old_outbox_expires_once_another_upload_of_its_subject_is_published()
     let query = prepare_session(&mut old_phone).await;
     assert_eq!(run_sessions(&cluster, &mut new_phone, &RATINGS, 1).await, [1; 3]);
     assert_eq!(old_phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
-    assert_eq!(query_expiry(&old_phone, &query).await, None);
+    assert_eq!(query_expiry(&old_phone, &query).await, Some(ErrorCode::Expired));
+
+    // A phone of 0.5.0 gets its signature at once.
+    let (token, body, deployment) = (old_phone.get_token().unwrap(), encode(&query), cluster.nodes.get_deployment());
+    let read_signature = async || {
+        let mut request = RawRequest::start_post(&cluster, EXPIRY_PATH, token, body.len()).await;
+        request.write(&body).await;
+        decode::<Signature>(&request.read_response().await.1)
+    };
+    let (signature, key) = (wait_until_ok(read_signature).await, &deployment.get_profile(Party::Helper).keys.receipt);
+    key.verify(deployment.get_id(), &SubjectExpiry(query.clone()), &signature).unwrap();
+
     assert_eq!(run_sessions(&cluster, &mut old_phone, &RATINGS, 2).await, [1; 3]);
+    assert_eq!(query_expiry(&old_phone, &query).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_expires_for_one_subject_is_counted_once_for_another() {
+    let cluster = start_cluster(1).await;
+    let [mut phone, mut other_phone] = [(); 2].map(|()| open_phone(&cluster, &MemoryStorage::default()));
+    let query = prepare_session(&mut phone).await;
+    let (first_token, copy) = (phone.get_token().unwrap().to_owned(), phone.get_outbox().await.unwrap().unwrap());
+    for device in [&mut phone, &mut other_phone] {
+        device.set_token(cluster.nodes.issue_token("another listener", &device.get_public_key()));
+    }
+    run_sessions(&cluster, &mut other_phone, &[], 1).await;
+    assert_eq!(phone.flush_outbox().await.unwrap_err().get_code(), Some(ErrorCode::Expired));
+    assert_eq!(query_expiry(&phone, &query).await, Some(ErrorCode::Expired));
+    cluster.send_request(&first_token, &copy).await.unwrap();
+    phone.set_token(first_token);
+    assert_eq!(run_sessions(&cluster, &mut phone, &RATINGS, 2).await, [1; 3]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

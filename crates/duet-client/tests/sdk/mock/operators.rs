@@ -235,8 +235,9 @@ impl Operators {
         if !self.forges_statements && self.find_round(query.upload_id).is_some() {
             return Err(ErrorCode::NotFound);
         }
-        if !self.forges_statements && !self.is_expired(query.base_version) {
-            return Err(ErrorCode::UnknownVersion);
+        if !self.forges_statements && !self.is_stale(query.base_version) {
+            let is_superseded = self.is_superseded(query.base_version);
+            return Err(if is_superseded { ErrorCode::Expired } else { ErrorCode::UnknownVersion });
         }
         Ok(encode(&self.derive_receipt_key(!self.forges_statements).sign(self.deployment.get_id(), &Expiry(query))))
     }
@@ -267,16 +268,20 @@ impl Operators {
         self.lists.iter().position(|list| list.contains(&upload_id)).map(|index| Round(index as u64))
     }
 
-    fn is_expired(&self, base_version: Version) -> bool {
-        let mut published_lists = self.lists[..self.lists.len() - 1].iter().skip(base_version.0 as usize);
+    fn is_stale(&self, base_version: Version) -> bool {
         self.versions.len() as u64 > base_version.0 + u64::from(self.deployment.get_parameters().max_staleness)
-            || self.has_one_subject && published_lists.any(|list| !list.is_empty())
+    }
+
+    fn is_superseded(&self, base_version: Version) -> bool {
+        let mut published_lists = self.lists[..self.lists.len() - 1].iter().skip(base_version.0 as usize);
+        self.has_one_subject && published_lists.any(|list| !list.is_empty())
     }
 
     fn find_refusal(&self, upload: &Request) -> Option<ErrorCode> {
+        let base_version = upload.get_header().version;
         match self.find_round(upload.get_upload_id()) {
             Some(_) => None,
-            None if self.is_expired(upload.get_header().version) => Some(ErrorCode::Expired),
+            None if self.is_stale(base_version) || self.is_superseded(base_version) => Some(ErrorCode::Expired),
             None => (self.has_one_subject && !self.lists.last()?.is_empty()).then_some(ErrorCode::DeviceBusy),
         }
     }
