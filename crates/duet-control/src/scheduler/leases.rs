@@ -173,12 +173,24 @@ impl Leases {
         let find_expiry = |(id, lease): (WorkerId, &Lease)| {
             let mut peers = peer_waits.iter().filter(|(_, other)| *other != id);
             let median = peers.nth(peers.clone().count().saturating_sub(1) / 2).map(|(wait, _)| *wait);
+            let median = self.find_current_build_wait(now, work, id).or(median);
             let time_limit =
                 lease.missed_limit.unwrap_or_else(|| WAIT_FACTOR * estimate_wait(id, median) + SLACK + lease.extension);
             (get_wait(lease) >= time_limit)
                 .then_some((id, Expiry { work, holder: id, time: now, wait: get_wait(lease), time_limit }))
         };
         leases.filter_map(find_expiry).collect()
+    }
+
+    /// Returns the peers' median finished wait in this round, if the worker `id` has recently missed a lease of a build. Their
+    /// earlier builds have waited for that worker, and would triple into its next time limit.
+    fn find_current_build_wait(&self, now: Duration, work: Work, id: WorkerId) -> Option<Duration> {
+        let records = self.records.get(&work).filter(|_| work == Work::Build)?;
+        records.get(&id).filter(|record| record.is_late(now))?;
+        let peers = records.iter().filter(|(other, _)| **other != id);
+        let mut waits = Vec::from_iter(peers.filter_map(|(_, record)| record.waits[0]));
+        let index = waits.len().checked_sub(1)? / 2;
+        Some(*waits.select_nth_unstable(index).1)
     }
 
     /// Records that the work of an expired lease has moved or is repeated, and returns whether that is new.
@@ -201,8 +213,7 @@ impl Leases {
     /// Returns the workers that have recently missed a lease of work that satisfies `filter`.
     pub(super) fn list_late_workers(&self, now: Duration, filter: impl Fn(Work) -> bool) -> BTreeSet<WorkerId> {
         let records = self.records.iter().filter(|(work, _)| filter(**work)).flat_map(|(_, records)| records);
-        let is_late = |record: &Record| record.miss_time.is_some_and(|time| now < time + MISS_MEMORY);
-        records.filter(|(_, record)| is_late(record)).map(|(id, _)| *id).collect()
+        records.filter(|(_, record)| record.is_late(now)).map(|(id, _)| *id).collect()
     }
 
     /// Ends every lease of the worker `id`.
@@ -223,6 +234,10 @@ impl Leases {
 }
 
 impl Record {
+    fn is_late(&self, now: Duration) -> bool {
+        self.miss_time.is_some_and(|time| now < time + MISS_MEMORY)
+    }
+
     fn finish_lease(&mut self, now: Duration) -> Option<Lease> {
         let lease = self.lease.take()?;
         self.waits[0] = self.waits[0].max(lease.missed_limit.is_none().then(|| now.saturating_sub(lease.renewal_time)));
@@ -260,6 +275,28 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_wait_for_a_late_builder_does_not_extend_its_next_lease() {
+        let (mut leases, [slow, healthy]) = (Leases::default(), [0, 1].map(WorkerId));
+        let list_expired = |leases: &Leases, now_ms| {
+            leases.list_expired(Duration::from_millis(now_ms), Work::Build, |_, wait| wait.unwrap_or(SLACK))
+        };
+        let set_holders = |leases: &mut Leases, now_ms, holders: &[WorkerId]| {
+            leases.set_holders(Duration::from_millis(now_ms), Work::Build, &holders.iter().copied().collect());
+        };
+        set_holders(&mut leases, 0, &[slow, healthy]);
+        set_holders(&mut leases, 100, &[slow]);
+        let expiry = list_expired(&leases, 2300)[&slow];
+        leases.record_miss(expiry);
+        // The repetition reads the slow worker's accumulator.
+        set_holders(&mut leases, 2300, &[slow, healthy]);
+        set_holders(&mut leases, 5700, &[]);
+        leases.start_round(&[slow, healthy].into());
+        set_holders(&mut leases, 6000, &[slow, healthy]);
+        set_holders(&mut leases, 6100, &[slow]);
+        assert!(list_expired(&leases, 8200).is_empty() && list_expired(&leases, 8300).contains_key(&slow));
+    }
 
     proptest! {
         /// Each step takes between `step_ms` and twice that, and one worker stops at `stop_ms`.
