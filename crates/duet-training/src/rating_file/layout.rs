@@ -3,6 +3,7 @@
 use super::columns::{Columns, TIME_COLUMN, advise_columns, is_time};
 use super::error::ParseError;
 use super::header::find_header;
+use super::names::is_index_name;
 use super::options::ReadOptions;
 use super::records::{
     AMBIGUOUS_COMMENT, COMMENT_MARKERS, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
@@ -24,6 +25,8 @@ pub(super) struct Layout {
     preamble_end: usize,
     /// The line of the header, or else the first line of data.
     first_line: usize,
+    /// The number of leading columns that the header names as row numbers.
+    index_column_count: usize,
     /// The number of entries that a Matrix Market file declares.
     declared_count: Option<usize>,
     /// See [`ReadOptions::has_comments`].
@@ -51,12 +54,15 @@ impl Layout {
         };
         let columns = columns.map_err(|reason| ParseError::Line(reference.line, advise_columns(&reason, reference)))?;
         let (first_line, reference) = (reference.line, options.columns.is_none().then(|| reference.clone()));
+        let names = header.iter().flat_map(|header| &header.fields);
+        let index_column_count = names.take_while(|name| is_index_name(name)).count();
         Ok(Self {
             header,
             columns,
             reference,
             preamble_end,
             first_line,
+            index_column_count,
             declared_count,
             has_comments: options.has_comments,
         })
@@ -72,9 +78,10 @@ impl Layout {
         // A line of a log, such as `#1fan,Home`, has no number that distinguishes it from a comment.
         let first_word = record.fields[0].trim_start_matches(COMMENT_MARKERS);
         let has_ids = self.columns.list_indices().all(|column| column < record.count_used_fields());
-        let is_leading_note = record.line < self.first_line && first_word.contains(' ');
-        if record.is_comment && self.columns.rating.is_none() && has_ids && !first_word.is_empty() && !is_leading_note {
-            return self.has_comments.map(|has_comments| !has_comments).ok_or_else(|| AMBIGUOUS_COMMENT.into());
+        if record.is_comment && self.columns.rating.is_none() && has_ids {
+            let is_note = first_word.is_empty() || record.line < self.first_line && first_word.starts_with(' ');
+            let is_comment = self.has_comments.or(is_note.then_some(true));
+            return is_comment.map(|is_comment| !is_comment).ok_or_else(|| AMBIGUOUS_COMMENT.into());
         }
         Ok(!record.is_comment)
     }
@@ -133,10 +140,14 @@ impl Layout {
         if self.header.is_none() && !record.fields.iter().skip(TIME_COLUMN).all(is_time_or_missing) {
             return Err(advise_columns("a file without a header has only a time after the rating", record));
         }
-        // Row numbers precede the IDs. A later column can have the name of a time or of an index, and still hold ratings.
+        // Row numbers come first. Any other column can have the name of a time or of an index, and still hold ratings.
         let Columns { user, track, rating: None } = self.columns else { return Ok(()) };
-        let mut other_fields =
-            record.fields.iter().enumerate().skip(user.min(track)).filter(|(index, _)| ![user, track].contains(index));
+        let mut other_fields = record
+            .fields
+            .iter()
+            .enumerate()
+            .skip(self.index_column_count)
+            .filter(|(index, _)| ![user, track].contains(index));
         match other_fields.find(|(_, field)| is_number(field) && !is_time(field)) {
             Some((index, _)) => {
                 Err(advise_columns(&format!("column {} is no time, and may hold ratings", index + 1), record))

@@ -21,6 +21,15 @@ const TIME_QUALIFIERS: [&str; 12] =
 /// What pandas and R call a column of row numbers.
 const INDEX_NAMES: [&str; 3] = ["", "unnamed", "index"];
 
+/// Case and punctuation do not count, nor do annotations as in `Rating (1-5)` and `user_id:token`.
+fn normalize_name(name: &str) -> String {
+    name.split(['(', '[', ':']).next().unwrap_or_default().replace('#', " number").to_snake_case()
+}
+
+pub(super) fn is_index_name(name: &str) -> bool {
+    INDEX_NAMES.contains(&&*normalize_name(name).replace('_', ""))
+}
+
 /// What the name of a column says about its values.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Meaning {
@@ -38,9 +47,8 @@ pub(super) enum Meaning {
 }
 
 impl Meaning {
-    /// Case and punctuation do not count, nor do annotations as in `Rating (1-5)` and `user_id:token`.
     pub fn from_name(name: &str) -> Self {
-        let name = name.split(['(', '[', ':']).next().unwrap_or_default().replace('#', " number").to_snake_case();
+        let name = normalize_name(name);
         let (joined, words) = (name.replace('_', ""), name.split('_'));
         let joined = joined.strip_prefix("spotify").unwrap_or(&joined);
         let matches = |nouns: &[&str], suffixes: &[&str]| {

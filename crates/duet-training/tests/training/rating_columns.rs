@@ -202,6 +202,8 @@ fn no_line_of_a_log_is_taken_for_something_else() {
         ("track,user_id\n#9 Dream,a\nHome,a\n", "line 2: the line starts like a comment"),
         ("user_id,track_id,last_rating\na,7,4\n", "line 2: column 3 is no time, and may hold ratings"),
         ("user_id,track_id,(No column name)\na,7,4\n", "line 2: column 3 is no time, and may hold ratings"),
+        ("last_rating,user_id,track_id\n4,a,7\n", "line 2: column 1 is no time, and may hold ratings"),
+        ("#9 Dream,8\nHome,7\n", "line 1: the line starts like a comment"),
         ("a,7\nb,8,2\n", "line 2: found 3 columns"),
         ("u1,t1\nu1,\"t2\nu2,t1\n", "line 2: a quote opens a field"),
     ] {
@@ -216,6 +218,11 @@ fn no_line_of_a_log_is_taken_for_something_else() {
         describe_ratings("track,user_id\n#9 Dream,a\nHome,a\n", ReadOptions { has_comments: Some(false), ..options }),
         "a/#9 Dream=1 a/Home=1"
     );
+    assert_eq!(
+        describe_ratings("#9 Dream,8\nHome,7\n%,9\n", ReadOptions { has_comments: Some(false), ..options }),
+        "#9 Dream/8=1 Home/7=1 %/9=1"
+    );
+    assert_eq!(describe_ratings(",user_id,track_id\n0,a,7\n", options), "a/7=1");
     assert_eq!(describe_ratings("ann,Home\n", ReadOptions { has_header: Some(false), ..options }), "ann/Home=1");
 }
 
