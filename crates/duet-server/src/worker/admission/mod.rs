@@ -46,9 +46,11 @@ const RESPONSE_BUDGET_BYTES: usize = 64 << 20;
 /// Reads of records and lists need no token, so only this many run at once.
 const MAX_PUBLIC_READS: usize = 8;
 
+/// The number of requests in progress for each device that has any.
+type RequestCounts = Arc<Mutex<BTreeMap<DeviceId, usize>>>;
+
 pub(super) struct AdmissionControl {
-    /// The number of requests in progress for each device that has any.
-    request_counts: Mutex<BTreeMap<DeviceId, usize>>,
+    request_counts: RequestCounts,
     pub(super) outcome_monitor: OutcomeMonitor,
     body_budget: Arc<Budget>,
     /// A request that `body_budget` refuses may use the fraction of this that equals its priority.
@@ -70,7 +72,7 @@ pub(super) struct AdmissionControl {
 /// An authenticated request's claim to its connection and to the memory for its body.
 pub(super) struct RequestPermit<'a> {
     admission: &'a AdmissionControl,
-    device: DeviceId,
+    slot: Arc<RequestSlot>,
     source: Option<Source>,
     priority: f64,
     max_bytes: usize,
@@ -88,7 +90,7 @@ impl AdmissionControl {
     pub(super) fn new(limits: Limits) -> Self {
         let retry_bytes = limits.body_bytes / RETRY_BUDGET_DIVISOR;
         Self {
-            request_counts: Mutex::default(),
+            request_counts: Arc::default(),
             outcome_monitor: OutcomeMonitor::new(),
             body_budget: Budget::new(limits.body_bytes - retry_bytes),
             retry_budget: Budget::new(retry_bytes),
@@ -129,7 +131,8 @@ impl AdmissionControl {
         let _memory = self.reserve_bytes(source, max_bytes, (1.0, priority))?;
         *request_counts.entry(device).or_default() += 1;
         let _protection = connection.map(ConnectionHandle::protect);
-        Ok(RequestPermit { admission: self, device, source, priority, max_bytes, _memory, _protection })
+        let slot = Arc::new(RequestSlot { request_counts: self.request_counts.clone(), device });
+        Ok(RequestPermit { admission: self, slot, source, priority, max_bytes, _memory, _protection })
     }
 
     /// Reserves within `fraction` of the budget for bodies, or else within `priority` of that part of the one for retries.
@@ -147,7 +150,7 @@ impl AdmissionControl {
     pub(super) fn admit_response(&self, connection: Option<&ConnectionHandle>, bytes: Bytes) -> Result<Bytes, Failure> {
         let size_bytes = bytes.len().min(RESPONSE_BUDGET_BYTES / 2);
         let _memory = self.response_budget.reserve_bytes(connection.map(ConnectionHandle::get_source), size_bytes)?;
-        Ok(Bytes::from_owner(AdmittedResponse { bytes, _memory }))
+        Ok(Bytes::from_owner(AdmittedResponse { bytes, _memory, _slot: None }))
     }
 
     pub(super) fn admit_relay(&self, request_count: usize) -> Result<SemaphorePermit<'_>, Failure> {
@@ -179,7 +182,8 @@ impl RequestPermit<'_> {
             RequestKind::Fetch => (deployment.get_catalog().fetch_answer_bytes() + MAX_ANSWER_HEADER_BYTES, 1.0),
             RequestKind::PageFetch => (IndexRecord::get_response_length(deployment), PAGE_ANSWER_FRACTION),
         };
-        Ok(AnswerPermit(Some(self.admission.reserve_bytes(self.source, size_bytes, (fraction, self.priority))?)))
+        let memory = self.admission.reserve_bytes(self.source, size_bytes, (fraction, self.priority))?;
+        Ok(AnswerPermit(Some((memory, self.slot.clone()))))
     }
 
     /// Returns the request's body. A client that expects `100 Continue` sends it only now.
@@ -195,9 +199,15 @@ impl RequestPermit<'_> {
     }
 }
 
-impl Drop for RequestPermit<'_> {
+/// One of a device's requests in progress, which lasts until its answer is sent.
+struct RequestSlot {
+    request_counts: RequestCounts,
+    device: DeviceId,
+}
+
+impl Drop for RequestSlot {
     fn drop(&mut self) {
-        let mut request_counts = self.admission.request_counts.lock();
+        let mut request_counts = self.request_counts.lock();
         if let Some(count @ 2..) = request_counts.remove(&self.device) {
             request_counts.insert(self.device, count - 1);
         }
@@ -205,20 +215,21 @@ impl Drop for RequestPermit<'_> {
 }
 
 /// The memory of an answer.
-pub(super) struct AnswerPermit(Option<Reservation>);
+pub(super) struct AnswerPermit(Option<(Reservation, Arc<RequestSlot>)>);
 
 impl AnswerPermit {
     /// Returns `answer`, which keeps the reservation until the connection has sent or dropped it.
     pub(super) fn attach_answer(self, mut answer: Vec<u8>) -> Bytes {
-        let Some(_memory) = self.0 else { return answer.into() };
+        let Some((_memory, slot)) = self.0 else { return answer.into() };
         answer.shrink_to_fit();
-        Bytes::from_owner(AdmittedResponse { bytes: answer.into(), _memory })
+        Bytes::from_owner(AdmittedResponse { bytes: answer.into(), _memory, _slot: Some(slot) })
     }
 }
 
 struct AdmittedResponse {
     bytes: Bytes,
     _memory: Reservation,
+    _slot: Option<Arc<RequestSlot>>,
 }
 
 impl AsRef<[u8]> for AdmittedResponse {
@@ -249,7 +260,7 @@ mod tests {
     fn unread_answers_stay_within_the_memory_for_bodies_and_those_of_pages_leave_room_for_sessions() {
         let (admission, deployment) = (AdmissionControl::default(), crate::fixture::create_deployment());
         let answer = |kind| {
-            let permit = admission.admit_request(DeviceId([0; 16]), None, 1, 0.0)?;
+            let permit = admission.admit_request(DeviceId(rand::random()), None, 1, 0.0)?;
             Ok::<_, Failure>(permit.reserve_answer(&deployment, kind)?.attach_answer(Vec::new()))
         };
         let answers = Vec::from_iter((0..100_000).map_while(|_| answer(RequestKind::PageFetch).ok()));
@@ -258,6 +269,19 @@ mod tests {
         assert!(answer(RequestKind::Fetch).is_ok() && answer(RequestKind::Upload).is_ok());
         drop(answers);
         assert!(answer(RequestKind::PageFetch).is_ok());
+    }
+
+    #[test]
+    fn an_unread_answer_counts_as_a_request_of_its_device() {
+        let (admission, deployment) = (AdmissionControl::default(), crate::fixture::create_deployment());
+        let create_answer = || {
+            let permit = admission.admit_request(DeviceId([0; 16]), None, 1, 0.0).ok()?;
+            Some(permit.reserve_answer(&deployment, RequestKind::Fetch).unwrap().attach_answer(Vec::new()))
+        };
+        let mut answers = Vec::from_iter((0..10).map_while(|_| create_answer()));
+        assert_eq!(answers.len(), MAX_REQUESTS_PER_DEVICE);
+        answers.pop();
+        assert!(create_answer().is_some());
     }
 
     #[test]
