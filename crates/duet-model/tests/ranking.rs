@@ -190,6 +190,15 @@ fn cover_continues_at_a_rate_that_fills_the_smallest_round() {
 }
 
 #[test]
+fn an_empty_library_does_not_use_up_the_initial_cover() {
+    let (rows, mut phone) = (create_rows(50_000), Phone::new(1, 1));
+    phone.run_session(0, &rows, None);
+    phone.early_phase = LibraryPhase::Required;
+    assert!(phone.run_session(1, &rows, None).len() > 10);
+    assert!((0..14).all(|session| phone.run_session(LATE_VERSION + session, &rows, None).len() == 1));
+}
+
+#[test]
 fn the_signal_share_is_halved_below_the_safe_round_size() {
     const PHONE_COUNT: u64 = 20_000;
     let rows = create_rows(3);

@@ -1,6 +1,7 @@
 //! Which rows a session of the ranking rule fetches, and which of them it contributes to.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::iter;
 
@@ -227,7 +228,9 @@ fn encode_contributions(
 /// A row that could have a single rater always takes such cover. Others take it in proportion to their raters, who thus
 /// outnumber it.
 fn compute_initial_cover(settings: &Settings, participation: &Participation, candidates: &[(u32, Row)]) -> f32 {
-    let cover_row_count = participation.histories.values().filter(|history| history.role == Role::Cover).count();
+    // The cover of an empty library counts once, because it does not hide the phone's later sessions.
+    let cover_histories = participation.histories.values().filter(|history| history.role == Role::Cover);
+    let cover_row_count = BTreeSet::from_iter(cover_histories.map(|history| history.first_session)).len();
     let probabilities = candidates.iter().map(|(_, row)| match count_local_raters(get_usable_lanes(row)) {
         ..=1 => 1.0,
         rater_count => (rater_count as f32 / (FREQUENT_RATE * settings.rounds_per_epoch as f32)).min(1.0),
