@@ -85,6 +85,7 @@ pub struct Phone {
     /// The version of the last fetch, and the changed parameters in force at it.
     fetched_parameters: Option<(Version, Option<MutableParameters>)>,
     allows_any_update: bool,
+    declares_no_library: bool,
     has_complete_ratings: bool,
     rating_source: Option<RatingSource>,
 }
@@ -125,6 +126,7 @@ impl Phone {
             prepared_version: None,
             fetched_parameters: None,
             allows_any_update: false,
+            declares_no_library: false,
             has_complete_ratings: false,
             rating_source: None,
         }

@@ -176,6 +176,7 @@ impl Phone {
         let (deployment, device_key) = (self.connection.derive_deployment(geometry)?, self.device_key.clone());
         let (tree, tree_holder) = tree.take_tree().unzip();
         let accepts_classes = self.connection.get_library_phase().is_some();
+        let fixed_class = self.declares_no_library.then_some(UploadClass::Ordinary);
         let change = self.store.update(move |state| {
             check_consent(state)?;
             if state.outbox.is_some() {
@@ -184,7 +185,8 @@ impl Phone {
             let draft = create_draft(state, deployment.get_catalog(), tree)?;
             let (deployment, rng) = (&*deployment, &mut create_secret_rng());
             // Only its declaration protects a library, so no answer of the leader makes the phone omit that.
-            let class = Some(draft.pending.get_class()).filter(|class| accepts_classes || class.is_library());
+            let class =
+                fixed_class.or(Some(draft.pending.get_class())).filter(|class| accepts_classes || class.is_library());
             let header = (class.unwrap_or(UploadClass::Undeclared), base_version);
             let request =
                 Request::seal_declared_upload(deployment, &sealing_keys, &device_key, header, &draft.shares, rng)?;

@@ -58,6 +58,12 @@ impl Phone {
         self.allows_any_update = true;
     }
 
+    /// Makes every upload declare that it has no library. It is for load generators, whose rounds have planned sizes.
+    #[doc(hidden)]
+    pub fn declare_no_library(&mut self) {
+        self.declares_no_library = true;
+    }
+
     /// Returns `version`, with its geometry if it is that of the last fetch.
     fn find_base(&self, version: Version) -> (Version, Option<Geometry>) {
         let fetched = self.fetched_parameters.filter(|(fetched_version, _)| *fetched_version == version);

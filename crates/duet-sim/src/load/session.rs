@@ -153,6 +153,7 @@ impl Load {
         let connection = self.connection.with_own_sockets().with_interceptor(interceptor.clone());
         let mut phone = Phone::open(connection, idle.storage.clone(), options)?;
         phone.allow_any_update();
+        phone.declare_no_library();
         // A subject of an earlier run would count as reinstalled, and withhold its rows.
         let subject = format!("phone-{}-{}-{}", self.scenario.seed, self.target.first_round, idle.id.0);
         phone.set_token(self.target.token_issuer.issue_token(&subject, &phone.get_public_key(), TOKEN_LIFETIME));

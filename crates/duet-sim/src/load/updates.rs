@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use duet_client::{Phone, PreparedUpload, TrainingInput};
 use duet_dpf::RowTotal;
-use duet_model::{DIMENSION, LANE_COUNT, Row};
+use duet_model::{DIMENSION, LANE_COUNT, LibraryPhase, Row};
 use duet_protocol::UploadId;
 use rand::rngs::{ChaCha12Rng, Xoshiro256PlusPlus};
 use rand::{Rng, RngExt, SeedableRng};
@@ -55,6 +55,10 @@ impl Load {
             if parameters.options.quality_row.is_none() {
                 input.cover_rows.clear();
             }
+            // The workload does not follow the ledger's advice, which would make a round wait for sessions outside the plan.
+            let is_first_epoch = version.0 < parameters.learning.rounds_per_epoch.into()
+                && parameters == *self.target.deployment.get_first_parameters();
+            input.library_phase = if is_first_epoch { LibraryPhase::Open } else { LibraryPhase::Closed };
             // The training rule withholds some rated rows, and the upload adds zero to those.
             let mut rows: BTreeMap<u32, Row> = rated_rows.into_iter().map(|row| (row, [0; LANE_COUNT])).collect();
             let (upload_id, trained_rows) = get_complete_rows(phone.prepare_upload(input, rng).await?)?;
