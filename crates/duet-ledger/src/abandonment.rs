@@ -122,6 +122,11 @@ impl LostFiles {
         Self { segments: segments.copied().collect(), others: others.collect() }
     }
 
+    /// Returns whether [`Self::truncate_ranges`] can have omitted files.
+    pub fn may_be_truncated(&self) -> bool {
+        self.others.0.values().map(IndexSet::count_ranges).sum::<usize>() >= MAX_RANGE_COUNT
+    }
+
     /// Returns as many of the files as fit in one abandonment. Those that stop the version after `latest` come first.
     pub fn truncate_ranges(mut self, latest: Version) -> Self {
         let mut groups = Vec::from_iter(self.others.0.iter_mut());

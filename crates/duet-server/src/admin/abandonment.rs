@@ -9,7 +9,7 @@ use duet_ledger::{Abandonment, BlobId, CosignedChange, LostFiles};
 use duet_protocol::{FileGroup, Loss, UpdateOrigin, UpdatePart, Version, hash_bytes};
 
 use super::{Admin, CALL_TIMEOUT, ModelReader, Restore};
-use crate::api::{FindLostData, GetOperatorUpdates, IsFileAbandoned, LostData, PreviewAbandonment};
+use crate::api::{FindLostData, GetOperatorUpdates, IsFileAbandoned, ListLostFiles, LostData, PreviewAbandonment};
 
 impl Admin {
     /// Returns what the running nodes of both operators lack, if anything.
@@ -76,6 +76,11 @@ impl Admin {
         indices: &BTreeSet<u32>,
         lost: &LostFiles,
     ) -> Result<BTreeMap<u32, ModelReader>> {
+        let mut lost = lost.clone();
+        if lost.may_be_truncated() {
+            let all_lost = self.primary.call_with_retry(ListLostFiles {}, CALL_TIMEOUT).await?;
+            lost.others = lost.others.iter().chain(all_lost.others.iter()).collect();
+        }
         let mut sources = BTreeMap::new();
         for model in self.list_retained_models().await?.into_iter().rev() {
             if sources.len() == indices.len() {
@@ -84,7 +89,7 @@ impl Admin {
             let reader = self.open_model(model.version).await?.undo_marked_changes();
             for &index in indices {
                 let rows = self.deployment.get_geometry().get_shard_rows(index);
-                if !sources.contains_key(&index) && self.has_rows(&reader, rows, lost).await? {
+                if !sources.contains_key(&index) && self.has_rows(&reader, rows, &lost).await? {
                     sources.insert(index, reader.clone());
                 }
             }

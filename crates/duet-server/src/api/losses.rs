@@ -13,6 +13,8 @@ define_methods! {
     /// Returns what the running nodes of both operators lack, if anything. If `skips_new_primary`, it returns `None` instead
     /// of waiting for a new primary's workers and first block.
     Primary FindLostData { skips_new_primary: bool } -> Option<LostData>, callers: [ADMIN], bulk: true;
+    /// Returns all files that both operators lack, including those that do not fit in one abandonment.
+    Primary ListLostFiles {} -> LostFiles, callers: [ADMIN], bulk: true;
     /// Returns what `abandonment` would give up now, each loss with the version whose record would list it.
     Primary PreviewAbandonment { abandonment: Abandonment } -> Vec<(Version, Loss)>, callers: [ADMIN], bulk: true;
     /// Returns what this operator's running nodes lack.

@@ -12,7 +12,8 @@ use duet_protocol::{Digest, FileGroup, Loss, Version};
 pub(super) use self::later_model::LaterModel;
 use super::term::PrimaryState;
 use crate::api::{
-    FindLostData, GetLossReport, GetRebuildInputs, IsFileAbandoned, LossReport, LostData, PreviewAbandonment,
+    FindLostData, GetLossReport, GetRebuildInputs, IsFileAbandoned, ListLostFiles, LossReport, LostData,
+    PreviewAbandonment,
 };
 
 impl PrimaryState {
@@ -29,6 +30,15 @@ impl PrimaryState {
 
     pub(super) async fn handle_get_loss_report(self: Arc<Self>, _: GetLossReport) -> Result<LossReport> {
         self.create_loss_report().await
+    }
+
+    pub(super) async fn handle_list_lost_files(self: Arc<Self>, _: ListLostFiles) -> Result<LostFiles> {
+        match tokio::try_join!(self.create_loss_report(), self.request_peer_report())? {
+            (LossReport::Files { lost, .. }, LossReport::Files { lost: peer_lost, .. }) => {
+                Ok(lost.select_files(&peer_lost, true))
+            }
+            _ => bail!("a ledger lacks acked blocks, which must be abandoned first"),
+        }
     }
 
     pub(super) async fn handle_preview_abandonment(

@@ -221,6 +221,7 @@ impl Coordinator {
             .merge(self.route(PrimaryState::handle_propose_catalog_update))
             .merge(self.route(PrimaryState::handle_endorse_catalog_update))
             .merge(self.route_ungated(PrimaryState::handle_find_lost_data))
+            .merge(self.route_ungated(PrimaryState::handle_list_lost_files))
             .merge(self.route_ungated(PrimaryState::handle_preview_abandonment))
             .merge(self.route_ungated(PrimaryState::handle_get_rebuild_inputs))
             .merge(self.route_ungated(PrimaryState::handle_get_loss_report))

@@ -270,7 +270,8 @@ async fn the_removed_tracks_of_a_lost_shard_stay_removed() {
         }
         wait_for_version(&cluster, 2).await;
         delete_copies(&cluster, prefixes);
-        wait_for_output(directory, "abandon", "shards 0 of version 2").await;
+        let expected = if needs_list { "; shards 0 of version 2" } else { ": shards 0 of version 2" };
+        wait_for_output(directory, "abandon", expected).await;
         let mut command = String::from("abandon --approve");
         if needs_list {
             assert_failure(directory, "abandon --approve --config leader/duet.toml", "give --removed-rows-file").await;

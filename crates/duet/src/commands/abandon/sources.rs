@@ -11,6 +11,8 @@ use duet_protocol::{Deployment, IndexSet, ParameterOptions, Version};
 use duet_server::{Admin, ModelReader};
 use duet_training::model_file::EmbeddingFile;
 
+use crate::commands::model::SourceCatalog;
+
 /// The file of `--rows-from`.
 struct Export<'a> {
     path: &'a Path,
@@ -53,28 +55,37 @@ pub(super) async fn read_newest_shards(
     let (mut shards, mut sources) = (Vec::new(), BTreeMap::<String, Vec<u64>>::new());
     for &index in indices {
         let range = parameters.get_shard_rows(index);
-        let (source, rows) = match (readers.get(&index), &export) {
+        let (source, mut rows, catalog) = match (readers.get(&index), &export) {
             (Some(reader), _) => {
                 let version = reader.get_record().version;
-                let rows =
-                    read_converted_rows(admin, reader, range, &parameters.learning).await.with_context(|| {
+                let rows = read_converted_rows(admin, reader, range.clone(), &parameters.learning).await.with_context(
+                    || {
                         format!(
                             "shard {index} is not lost in version {version}, but cannot be read now; repeat the command"
                         )
-                    })?;
-                (format!("version {version}"), rows)
+                    },
+                )?;
+                (format!("version {version}"), rows, Some(SourceCatalog::from_record(reader.get_record(), deployment)))
             }
             (None, Some(Export { path, file, .. })) => {
                 // The rows of a later growth stay zero.
                 let mut rows = vec![[0; LANE_COUNT]; range.len()];
                 file.write_rows_at(&parameters.learning, Some(&deployment_id), range.start, &mut rows)
                     .with_context(|| format!("cannot take rows from {}", path.display()))?;
-                (path.display().to_string(), rows)
+                let bounds = file.get_assigned_row_count().zip(file.get_added_row_end(&deployment_id));
+                let catalog = bounds
+                    .map(|(assigned_row_count, added_row_end)| SourceCatalog { assigned_row_count, added_row_end });
+                (path.display().to_string(), rows, catalog)
             }
             (None, None) => {
                 bail!("no retained version has a copy of shard {index}; give --rows-from with an exported model")
             }
         };
+        // A row that a lower `assigned_rows` has released since then was cleared, and may have another track.
+        let released_rows = catalog.map_or(0..0, |catalog| {
+            catalog.get_track_end(deployment, (&parameters).into())..catalog.assigned_row_count
+        });
+        range.zip(&mut rows).filter(|(index, _)| released_rows.contains(index)).for_each(|(_, row)| row.fill(0));
         sources.entry(source).or_default().push(index.into());
         shards.push((index, rows));
     }

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use self::later_tracks::SourceCatalog;
+pub(super) use self::later_tracks::SourceCatalog;
 use crate::operator::ConfigArgument;
 use crate::runtime;
 use crate::training::{Objective, REPORT_FILE_NAME, ROWS_FILE_NAME, TrainedSettings};
@@ -204,8 +204,10 @@ async fn export_version(config: &ConfigArgument, version: Option<u64>, path: Pat
     let (settings, row_count) = (reader.get_settings(), reader.get_geometry().row_count as usize);
     let catalog @ SourceCatalog { assigned_row_count, added_row_end } =
         SourceCatalog::from_record(reader.get_record(), &deployment);
-    let version = reader.get_record().version.0;
     let has_statuses = path.extension().is_some_and(|extension| extension == "safetensors");
+    let head = if has_statuses && version.is_some() { admin.get_head().await.ok().flatten() } else { None };
+    let current_end = head.map_or(assigned_row_count, |head| head.record.get_unassigned_rows(&deployment).start);
+    let version = reader.get_record().version.0;
     // The writer removes its partial file if this future ends before the last shard.
     let (sender, mut receiver) = mpsc::channel(1);
     let writer = spawn_blocking(move || {
@@ -224,7 +226,7 @@ async fn export_version(config: &ConfigArgument, version: Option<u64>, path: Pat
             async move {
                 let rows = reader.read_shard(index).await?;
                 let statuses = match has_statuses {
-                    true => derive_statuses(&admin, &reader, catalog, index, &rows).await?,
+                    true => derive_statuses(&admin, &reader, (catalog, current_end), index, &rows).await?,
                     false => Vec::new(),
                 };
                 Ok((rows, statuses))
@@ -246,7 +248,7 @@ async fn export_version(config: &ConfigArgument, version: Option<u64>, path: Pat
 async fn derive_statuses(
     admin: &Admin,
     reader: &ModelReader,
-    catalog: SourceCatalog,
+    (catalog, current_end): (SourceCatalog, u32),
     shard_index: u32,
     rows: &[Row],
 ) -> Result<Vec<TrackStatus>> {
@@ -269,7 +271,7 @@ async fn derive_statuses(
     Ok(indices
         .zip(rows)
         .zip(statuses)
-        .map(|((index, row), status)| catalog.derive_status(index, row, status))
+        .map(|((index, row), status)| catalog.derive_status(index, row, status, current_end))
         .collect())
 }
 

@@ -236,13 +236,18 @@ impl<'a> Source<'a> {
         if let Some(conversion) = source_settings.and_then(|source| RuleConversion::new(&source, self.settings)) {
             rows.iter_mut().zip(statuses).for_each(|(row, &status)| *row = conversion.convert_row(row, status));
         }
+        // A version shows which of its seeds are imported, and a later addition must not pass for one of them.
+        let is_imported = |(row, status): (&Row, &TrackStatus)| {
+            status.is_seeded() && (self.reader.is_none() || TrackStatus::from_imported_row(row).is_seeded())
+        };
+        let imported_flags = Vec::from_iter(rows.iter().zip(statuses).map(is_imported));
         if let Some((file, path)) = &self.file {
             file.write_rows_at(self.settings, Some(&self.deployment_id), indices.start, &mut rows)
                 .with_context(|| format!("cannot restore {}", path.display()))?;
         }
         if self.has_imported_seeds && !self.is_dated {
             // The file's spare lane lacks the sign of an imported seed, without which the seed would count as a later one.
-            let seeded_rows = rows.iter_mut().zip(statuses).filter(|(_, status)| status.is_seeded());
+            let seeded_rows = rows.iter_mut().zip(imported_flags).filter(|(_, is_imported)| *is_imported);
             seeded_rows.for_each(|(row, _)| TrackStatus::Seeded.write_to_imported_row(row));
         }
         Ok(rows)

@@ -70,6 +70,22 @@ async fn each_lost_shard_takes_its_newest_source_and_an_export_may_precede_a_gro
 }
 
 #[tokio::test]
+async fn a_lost_shard_does_not_regain_the_rows_that_a_lower_boundary_has_released() {
+    let (directory, cluster) = start_cluster(|options| options.parameters.learning.rule = Rule::BuiltIn).await;
+    let (directory, admin) = (directory.path(), cluster.get_admin(PARTIES[0]).unwrap());
+    let initial_rows = admin.download_model(Version(0)).await.unwrap();
+    for party in ["leader", "helper"] {
+        run_duet(directory, &format!("parameters --assigned-rows 1500 --config {party}/duet.toml")).await;
+    }
+    wait_for_version(&cluster, 1).await;
+    delete_copies(&cluster, &["shard-1-1-"]);
+    abandon_at_both(directory, "Lost: shards 1 of version 1.").await;
+    wait_for_version(&cluster, 2).await;
+    let rows = admin.download_model(Version(2)).await.unwrap();
+    assert!(rows[..1500] == initial_rows[..1500] && rows[1500..] == [[0; _]; 500] && initial_rows[1500] != [0; _]);
+}
+
+#[tokio::test]
 async fn a_serving_shard_that_only_a_table_holds_is_restored_and_the_open_round_keeps_its_upload() {
     let (directory, cluster) =
         start_cluster(|options| (options.parameters.min_round_size, options.workers_per_operator) = (2, 3)).await;

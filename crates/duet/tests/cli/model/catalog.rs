@@ -205,8 +205,19 @@ async fn an_import_of_an_export_keeps_every_status() {
     // An imported seed is no later track.
     let export_path = directory.path().join("model.safetensors");
     deployment.apply_change(&format!("model restore {} --rows 1000", export_path.display())).await;
-    let output = deployment.run_at_leader("model restore --model-version 2").await;
-    assert!(output.contains("1005 rows"), "{output}");
+    for version in [0, 2] {
+        let output = deployment.run_at_leader(&format!("model restore --model-version {version}")).await;
+        assert!(output.contains("1005 rows"), "{output}");
+    }
+
+    // A later addition does not pass for an imported seed.
+    deployment.apply_change("parameters --assigned-rows 2000").await;
+    deployment.run_at_leader("model export raised.npy").await;
+    deployment.apply_change("parameters --assigned-rows 1005").await;
+    deployment.add_tracks(5, 3).await;
+    deployment.apply_change("parameters --assigned-rows 2000").await;
+    let arguments = "model restore raised.npy --model-version 3 --rows 1005";
+    deployment.assert_failure(arguments, "row 1005 got its track later").await;
 }
 
 #[tokio::test]
