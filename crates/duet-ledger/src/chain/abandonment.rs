@@ -253,6 +253,9 @@ impl Execution<'_> {
         self.batches.clear();
         (self.summary.counters.open_round, self.summary.counters.open_upload_count) = (end_round, 0);
         self.expire_uploads(end_round.get_input_version());
+        if self.summary.rules >= Rules::V5 {
+            self.summary.extension_v5.libraries.forget_counts();
+        }
         let losses = &mut self.summary.extension_v4.losses;
         losses.end_round = end_round;
         losses.min_height = (block.height.max(self.chain.get_next_height()) / HEIGHT_STEP + 1) * HEIGHT_STEP;

@@ -112,6 +112,12 @@ impl LibraryState {
         };
     }
 
+    /// Forgets the counts after lost blocks, whose rounds may have had any device's first upload or its library.
+    pub(super) fn forget_counts(&mut self) {
+        (self.latest, self.reserve_count) = (RoundCounts::default(), 0);
+        self.previous = RoundCounts { other_count: 1, ..RoundCounts::default() };
+    }
+
     pub(super) fn start_day(&mut self) {
         self.reserve_count -= self.reserve_count / DAILY_DECAY_DIVISOR;
     }
@@ -193,10 +199,13 @@ impl Summary {
         let has_demand = previous.library_count > 0 && previous.has_demand(2, 3)
             || counts.deferral_count >= MIN_DEFERRAL_COUNT && counts.has_demand(2, 3);
         let has_reserve = state.reserve_count >= min_round_size.saturating_mul(RESERVE_ROUND_COUNT);
+        // Unless phones of 0.5.0 send libraries too, one other phone must not commit the first round to waiting for more.
+        let can_fill = open.is_first && state.takes_undeclared_libraries(counts.round)
+            || has_demand && (open.is_first || has_reserve);
         let is_open = match counts.library_count {
             _ if !has_libraries(&parameters) => false,
             _ if !open.is_enforced => open.is_first || previous.has_demand(1, 2) || counts.has_demand(1, 2),
-            0 => open.has_room(open.other_quota) && (open.is_first || has_demand && has_reserve),
+            0 => open.has_room(open.other_quota) && can_fill,
             _ => true,
         };
         if is_open {
@@ -214,6 +223,11 @@ impl Chain {
             true => self.state.summary.describe_open_round(self.deployment.get_parameters()).phase,
             false => LibraryPhase::Closed,
         }
+    }
+
+    /// Returns whether the open round takes no upload without a library.
+    pub fn awaits_libraries(&self) -> bool {
+        self.state.summary.describe_open_round(self.deployment.get_parameters()).awaits_libraries()
     }
 
     /// Returns the unchanged parameters if the next record must show them. A phone of 0.5.0 takes any parameters in a record

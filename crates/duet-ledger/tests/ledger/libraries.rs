@@ -11,7 +11,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::abandonment::create_abandonment;
+use crate::abandonment::{create_abandonment, create_block_abandonment};
 use crate::changes::commit_change;
 use crate::fixture::{Keys, LedgerPair, create_digest, create_upload};
 use crate::time::{EPOCHS_PER_DAY, skip_epochs};
@@ -145,6 +145,7 @@ fn the_reserve_completes_a_round_that_fills_with_returning_phones() {
     let body = BlockBody { seal: Some(Round(4)), round_size: 0, ..population.pair.create_body() };
     population.pair.commit_block(body);
     assert_eq!(population.pair.get_chain().get_open_round(), Round(4));
+    assert!(population.pair.get_chain().awaits_libraries());
     assert_eq!(population.run_sessions(1_000..1_499), NO_DEVICES);
     assert_eq!((population.counts[&Round(4)], population.get_phase()), ((500, 1_000), LibraryPhase::Closed));
 }
@@ -162,16 +163,46 @@ fn any_phones_complete_a_round_whose_reserve_has_not_returned_in_a_day() {
 
 #[test]
 fn a_change_of_parameters_does_not_end_the_rounds_with_libraries() {
-    for (mut population, first_device) in
-        [(Population::new(1_000, Rules::LATEST), 0), (Population::with_reserve(), 4_000)]
+    // After a change, a first round opens only once its first batch has deferred its libraries.
+    for (mut population, first_device, library_count) in
+        [(Population::new(1_000, Rules::LATEST), 0, 950), (Population::with_reserve(), 4_000, 1_000)]
     {
         let parameters =
             MutableParameters { rounds_per_epoch: 1, ..(&population.pair.get_chain().get_parameters()).into() };
         assert!(commit_change(&mut population.pair, CosignedChange::SetParameters(parameters)));
         population.publish_rounds();
         assert_eq!(population.run_sessions(first_device..first_device + 1_000), NO_DEVICES);
-        assert_eq!(population.counts.into_values().next_back(), Some((1_000, 1_000)));
+        assert_eq!(population.counts.into_values().next_back(), Some((library_count, 1_000)));
     }
+}
+
+#[test]
+fn one_new_phone_does_not_stall_a_first_round_in_which_phones_of_0_5_0_send_no_library() {
+    let mut population = Population::new(MIN_ROUND_SIZE, Rules::LATEST);
+    let parameters =
+        MutableParameters { rounds_per_epoch: 100, ..(&population.pair.get_chain().get_parameters()).into() };
+    assert!(commit_change(&mut population.pair, CosignedChange::SetParameters(parameters)));
+    population.publish_rounds();
+    assert_eq!(population.run_sessions([0]), NO_DEVICES);
+    for devices in Vec::from_iter(1..1_000).chunks(50) {
+        let uploads =
+            Vec::from_iter(devices.iter().map(|&device| population.create_upload(device, UploadClass::Undeclared)));
+        population.submit_uploads(&uploads);
+    }
+    assert_eq!(population.counts[&Round(1)], (0, 1_000));
+}
+
+#[test]
+fn the_round_after_lost_blocks_is_not_taken_for_the_first() {
+    let mut population = Population::new(MIN_ROUND_SIZE, Rules::LATEST);
+    let backup = population.pair.clone();
+    assert_eq!(population.run_sessions(0..10), NO_DEVICES);
+    let change = create_block_abandonment(population.pair.get_chain());
+    (population.pair, population.counts) = (backup, BTreeMap::new());
+    assert!(commit_change(&mut population.pair, change));
+    population.publish_rounds();
+    assert_eq!(population.run_sessions(0..1_000), NO_DEVICES);
+    assert_eq!(population.counts.into_values().next_back(), Some((0, 1_000)));
 }
 
 #[test]
@@ -276,4 +307,40 @@ fn a_snapshot_and_a_receipt_keep_the_classes() {
         uploads: (0..7).map(create_entry).collect(),
     };
     assert_eq!(borsh::from_slice::<Receipt>(&borsh::to_vec(&receipt).unwrap()).unwrap(), receipt);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the round waits for libraries")]
+    fn phones_of_0_5_0_complete_a_first_round_that_a_few_new_phones_have_opened() {
+        let mut population = Population::new(MIN_ROUND_SIZE, Rules::LATEST);
+        let parameters =
+            MutableParameters { rounds_per_epoch: 100, ..(&population.pair.get_chain().get_parameters()).into() };
+        assert!(commit_change(&mut population.pair, CosignedChange::SetParameters(parameters)));
+        population.publish_rounds();
+        assert_eq!(population.run_sessions(0..100), NO_DEVICES);
+        for devices in Vec::from_iter(100..1_000).chunks(50) {
+            let uploads =
+                Vec::from_iter(devices.iter().map(|&device| population.create_upload(device, UploadClass::Undeclared)));
+            population.submit_uploads(&uploads);
+        }
+        assert_eq!(population.counts[&Round(1)].1, 1_000, "the round waits for libraries");
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "the new half sends no library")]
+    fn a_rollout_that_doubles_the_listeners_sends_their_libraries() {
+        let (mut population, mut rng) = (Population::new(MIN_ROUND_SIZE, Rules::LATEST), ChaCha12Rng::seed_from_u64(1));
+        for device_count in [20_000, 40_000] {
+            let mut devices = Vec::from_iter(0..device_count);
+            devices.shuffle(&mut rng);
+            population.run_sessions(devices);
+        }
+        let library_count = population.devices.values().filter(|has_sent| **has_sent).count();
+        assert!(library_count >= 36_000, "the new half sends no library: library_count={library_count}");
+    }
 }

@@ -221,6 +221,7 @@ impl PrimaryState {
                 Party::Leader => PhoneFault::find(status.workers.iter().map(|worker| &worker.load)),
                 Party::Helper => cosigner.get_peer_status(now).and_then(|status| status.phone_fault),
             },
+            awaits_libraries: self.coordinator.read_ledger(|ledger| ledger.get_chain().awaits_libraries()),
             has_loaded_model: scheduler.get_loaded_version().is_some(),
             primary_address: &self.coordinator.leadership.address,
             copy_count: self.coordinator.policy.copy_count,

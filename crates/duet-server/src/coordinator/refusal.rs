@@ -14,6 +14,7 @@ pub(super) struct HiddenState<'a> {
     pub(super) scheduler_refusal: Option<&'a str>,
     pub(super) phone_fault: Option<PhoneFault>,
     pub(super) has_loaded_model: bool,
+    pub(super) awaits_libraries: bool,
     pub(super) primary_address: &'a str,
     pub(super) copy_count: usize,
 }
@@ -46,6 +47,7 @@ pub(super) fn find_refusal(status: &LedgerStatus, hidden: &HiddenState) -> Optio
             .then_some("sessions fail, because this operator's workers have not loaded the model"),
         (status.peer.as_ref().is_some_and(|peer| peer.loaded_version.is_none()))
             .then_some("sessions fail, because the other operator's workers have not loaded the model"),
+        hidden.awaits_libraries.then_some("the open round takes only libraries until they are half of its list"),
         phone_fault.as_deref(),
     ];
     causes.into_iter().flatten().next().map(String::from)
