@@ -12,9 +12,11 @@ A first attempt included four threads in the minimum, and an overloaded developm
 **The range comes first, then the threads, then the phones.** If threads were subtracted from the memory that a worker reports, one of the documented size would exit on a machine with many cores.
 Instead the worker replaces its pools whenever the open round's rule or geometry leaves room for another number of threads.
 
+**Threads come before an unsliced further pass.** Reserving the memory of wide rows first gave 12 threads at 820 MiB and 2 at 830, for 200,000 rows. A worker now reports what its threads need, and the primary slices the pass unless wide rows fit beside that.
+
 **The phones' budgets fit every rule that the worker could run.** To resize them at a change of rule, every worker would have to restart its components and load its tables at the same time.
 
-**Costs.** A worker has fewer threads than cores if its memory is just above what some number of ranges needs, under the current rule or with wide rows. Phones can get smaller budgets than in 0.5.0.
+**Costs.** A worker has fewer threads than cores if its memory is just above what some number of ranges needs under the current rule. Phones can get smaller budgets than in 0.5.0.
 Neither effect on throughput was measured. No format changes.
 
 **Limits.** The I/O threads are counted once, from the first rule and geometry. The kernels keep their pooled buffers when a change of rule lowers the threads.

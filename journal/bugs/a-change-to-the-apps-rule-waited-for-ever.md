@@ -9,6 +9,8 @@
 **Fix.** Once the change is agreed, the open round has no range check, service discovery tells the SDK so, and the chain records that the guard skips that round.
 An upload can thus meet two challenges, but the second has no limits and uses none of its oblivious transfers. Filling the round with empty uploads would have shown its few real ones in the sum.
 
-**Cost.** That one round has the protection of the rule that follows it. The SDK of 0.5.0 still refuses.
+The first fix built that round under `app_supplied`, so a version of the ranking rule lacked its Gram matrix, as a checker that is a language model read in the source. The build now only omits the guard.
+
+**Cost.** That one round has the protection of the rule that follows it, and the guard's state starts afresh. An upload that was rejected as out of range can pass in it. The SDK of 0.5.0 still refuses.
 
 **Tests.** `an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits` and `an_app_supplies_updates_while_a_change_to_its_rule_waits`.

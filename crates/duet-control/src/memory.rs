@@ -108,7 +108,7 @@ pub fn find_min_range_count(parameters: &Parameters, rule: Rule, memory_bytes: u
 }
 
 /// Returns what the largest range that the primary could assign under `rule` leaves of `memory_bytes`, or `None` if no
-/// range fits. Further threads use it first, and then phones.
+/// range fits. Phones get what further threads leave of it.
 pub fn compute_spare_bytes(parameters: &Parameters, rule: Rule, memory_bytes: u64) -> Option<u64> {
     let range_count = find_min_range_count(parameters, rule, memory_bytes)?;
     // The primary does not slice a further pass if the workers can hold their ranges with wide rows.
@@ -123,7 +123,9 @@ pub fn compute_thread_bytes(thread_count: usize) -> u64 {
 
 /// Returns the most evaluation threads, up to `max_count`, that fit in `memory_bytes` beside any range that it can hold.
 pub fn find_thread_count(parameters: &Parameters, memory_bytes: u64, max_count: usize) -> usize {
-    let spare_bytes = compute_spare_bytes(parameters, parameters.learning.rule, memory_bytes).unwrap_or(0);
+    let rule = parameters.learning.rule;
+    let spare_bytes = find_min_range_count(parameters, rule, memory_bytes)
+        .map_or(0, |range_count| memory_bytes - compute_required_bytes(parameters, rule, range_count));
     max_count.min(BASE_THREAD_COUNT + (spare_bytes / BYTES_PER_THREAD) as usize)
 }
 

@@ -86,6 +86,9 @@ pub struct WorkerLoad {
     pub is_cut_off: bool,
     /// The memory that the worker can use, or `None` if it has no limit.
     pub memory_bytes: Option<u64>,
+    /// The part of `memory_bytes` that its further evaluation threads need.
+    #[serde(skip)]
+    pub thread_bytes: u64,
     /// Leader: when uploads were last acked, and since when they fail.
     #[serde(skip)]
     pub upload_report: crate::OutcomeReport,
@@ -281,6 +284,8 @@ pub struct BaseShard {
     pub rounds_per_epoch: u32,
     /// Whether every row of every upload in the round was checked.
     pub checks_every_row: bool,
+    /// Whether the round can have updates that `rule` has not computed, so that the guard must not judge its sums.
+    pub is_unguarded: bool,
     /// Whether the round has an upload that was acked without a range check.
     pub has_unchecked_uploads: bool,
     /// The hash of the shard's part of the preceding version's reversal.

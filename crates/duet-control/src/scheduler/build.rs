@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use duet_dpf::UPDATE_BATCH_SIZE;
 use duet_ledger::{BlobId, Chain, Manifest};
-use duet_model::{GramSums, Rule};
+use duet_model::GramSums;
 use duet_protocol::{UpdateOrigin, Version};
 
 use super::growth::grow_bases;
@@ -69,8 +69,7 @@ impl Build {
         let learning = &parameters.learning;
         // An upload under `Rules::V1` was acked before there was a guard, whatever rule had computed it.
         let is_unguarded = |round| chain.holds_legacy_uploads(round) || chain.holds_app_updates(round);
-        let rule =
-            if self.version.get_source_round().is_some_and(is_unguarded) { Rule::AppSupplied } else { learning.rule };
+        let (rule, is_unguarded) = (learning.rule, self.version.get_source_round().is_some_and(is_unguarded));
         let change_round = chain.get_scheduled_change().and_then(|change| change.round);
         let next_rule =
             if change_round == self.version.get_source_round() { chain.get_parameters().learning.rule } else { rule };
@@ -92,6 +91,7 @@ impl Build {
             next_rule,
             rounds_per_epoch: learning.rounds_per_epoch,
             checks_every_row,
+            is_unguarded,
             has_unchecked_uploads,
             reversal_hash: manifest.reversal_parts.get(&index).copied().filter(|_| !replacement.contains_key(&index)),
             replacement: replacement.get(&index).copied(),

@@ -69,6 +69,7 @@ impl Scheduler {
             next_rule: next_parameters.learning.rule,
             rounds_per_epoch: parameters.learning.rounds_per_epoch,
             checks_every_row: chain.is_round_fully_checked(round),
+            is_unguarded: chain.holds_app_updates(round),
             has_unchecked_uploads: false,
             previous_assigned_row_count: previous?.get_unassigned_rows(deployment).start,
             reversal_hash: previous_manifest.reversal_parts.get(&index).copied(),

@@ -198,10 +198,12 @@ impl Membership {
         RangeId::list_all(range_count).map(get_range_version).min()?
     }
 
-    /// Returns whether an active worker has less memory than its range would need with every row at 32 bits.
+    /// Returns whether an active worker has less memory than its threads and its range would need with every row at 32 bits.
     pub(super) fn lacks_memory_for_wide_rows(&self, parameters: &Parameters) -> bool {
         let required_bytes = compute_required_bytes(parameters, Rule::AppSupplied, self.directory.get_range_count());
-        self.list_active().any(|worker| worker.load.memory_bytes.is_some_and(|bytes| bytes < required_bytes))
+        let mut loads = self.list_active().map(|worker| worker.load);
+        loads
+            .any(|load| load.memory_bytes.is_some_and(|bytes| bytes.saturating_sub(load.thread_bytes) < required_bytes))
     }
 
     /// Returns the median rate of evaluation in uploads per second, once any is measured.

@@ -32,8 +32,10 @@ fn start_builds(has_roles: bool, lacks_memory_for_wide_rows: bool) -> Harness {
             accumulators: Vec::from_iter((number == 0).then_some(accumulator)),
             ..create_registration(number)
         };
-        let required_bytes = compute_required_bytes(&harness.pair.get_chain().get_parameters(), Rule::BuiltIn, 1);
-        registration.load.memory_bytes = lacks_memory_for_wide_rows.then_some(required_bytes);
+        // The memory for wide rows is there, unless threads use a part of it.
+        let parameters = harness.pair.get_chain().get_parameters();
+        registration.load.memory_bytes = Some(compute_required_bytes(&parameters, Rule::AppSupplied, 1));
+        registration.load.thread_bytes = lacks_memory_for_wide_rows.into();
         harness.add_worker(number, registration);
     }
     harness.run_for(SETTLING_MS);

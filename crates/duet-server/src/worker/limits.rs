@@ -226,6 +226,13 @@ mod tests {
     }
 
     #[test]
+    fn more_memory_for_one_range_never_gives_fewer_threads() {
+        let parameters = Parameters { catalog_rows: 200_000, ..create_parameters() };
+        let counts = Vec::from_iter((544..1000).map(|memory_mib| find_thread_count(&parameters, memory_mib * MIB, 16)));
+        assert!(counts.is_sorted() && (counts[0], counts[counts.len() - 1]) == (2, 16), "{counts:?}");
+    }
+
+    #[test]
     fn a_worker_that_could_hold_a_section_of_a_grown_catalog_starts_with_the_lowest_limits() {
         let parameters = Parameters { catalog_rows: 4 << 20, ..create_parameters() };
         let limits = Limits::derive(&create_resources(1000 * MIB, 20_000), &parameters, 1);

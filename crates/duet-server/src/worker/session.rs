@@ -343,6 +343,7 @@ impl PrimarySession {
             connection_count: self.network.count_connections() as u32,
             is_cut_off: self.network.is_cut_off(),
             memory_bytes: self.identity.memory_bytes,
+            thread_bytes: duet_control::memory::compute_thread_bytes(self.compute.get_thread_count()),
             upload_report,
             token_report,
             is_certificate_expired: self.clock.find_agreed_time().is_some_and(|now| self.client.is_expired_at(now)),

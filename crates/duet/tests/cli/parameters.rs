@@ -1,6 +1,7 @@
 //! `duet parameters` while another change is pending.
 
 use duet_client::{MemoryStorage, Phone, PhoneOptions};
+use duet_model::Rule;
 use duet_protocol::{Party, Version};
 
 use crate::support::phones::Phones;
@@ -66,8 +67,14 @@ async fn parameters_join_a_restore_that_waits_for_the_open_round() {
 
 #[tokio::test]
 async fn an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits() {
+    fill_awaited_round(Rule::BuiltIn).await;
+    fill_awaited_round(Rule::Ranking).await;
+}
+
+async fn fill_awaited_round(rule: Rule) {
     const VALUE: i32 = 1 << 20;
     let (directory, cluster) = start_cluster_with(|options| {
+        options.parameters.learning.rule = rule;
         (options.parameters.min_round_size, options.coordinators_per_operator) = (2, 1);
         // The guard would reverse such a value in a row that the range check does not cover.
         options.parameters.options.checks_every_row = Some(false);
@@ -91,4 +98,6 @@ async fn an_apps_own_updates_fill_the_round_for_which_a_change_to_its_rule_waits
     phone.flush_outbox().await.unwrap();
     assert_eq!(phones.count_updates(Version(2)).await, 1);
     assert_eq!(admin.download_model(Version(2)).await.unwrap()[9][0], initial_row[0] + VALUE);
+    let gram_hash = admin.open_model(Version(1)).await.unwrap().get_record().gram_hash;
+    assert_eq!(gram_hash.is_some(), rule == Rule::Ranking);
 }

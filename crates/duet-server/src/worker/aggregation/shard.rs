@@ -121,13 +121,14 @@ impl ShardUpdater {
         let BaseShard { rule, rounds_per_epoch, checks_every_row, has_unchecked_uploads, .. } = base;
         let &Parameters { catalog_rows, max_staleness, ref learning, .. } = self.identity.deployment.get_parameters();
         let settings = Settings { rule, rounds_per_epoch, ..learning.clone() };
+        let update_rule = if base.is_unguarded { Rule::AppSupplied } else { rule };
         let options = GuardOptions { catalog_rows, max_staleness, checks_every_row, has_unchecked_uploads };
         let mut inputs = ShardInputs {
             round,
             upload_count: base.upload_count,
-            guard: Guard::from_settings(&settings, options),
+            guard: Guard::from_settings(&Settings { rule: update_rule, ..settings.clone() }, options),
             // A round without uploads says nothing about the next ones.
-            allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(rule, catalog_rows),
+            allows_4_bits: base.upload_count > 0 && WidthHistory::allows_4_bits(update_rule, catalog_rows),
             first_row: range.start,
             assignment: base.assignment,
             released_rows: base.assignment.assigned_row_count..base.previous_assigned_row_count,
