@@ -14,8 +14,8 @@ A worker keeps its planes through a growth until the successor is loaded, in the
 The new version is the earlier one plus 1, and not the latest. Removals are listed after an index's version, so the latest would skip those in between. It would also reset the index's age.
 
 An index is no longer a function of its version alone. If a reissued one is lost everywhere while that version is still the latest, the built one has the same number.
-A reissued record therefore has a zero `record_hash`, and yields to a built one. A refresh that spans that replacement fails once. The simulation's checker accepts a reissued index only if it equals the index of
-one of the preceding versions.
+A reissued record therefore has a zero `record_hash`, and yields to a built one. A refresh that spans that replacement fails once. The simulation's checker derives from the records which earlier version a reissued index may have,
+and compares it with that version's index.
 
 A build is still needed, and refreshes wait for it, after a restore and after a change of the rule, the boundary or the quality row. So it is if the version right after the index added or removed tracks,
 or after three failed attempts. A build that is running at the change ends first.
