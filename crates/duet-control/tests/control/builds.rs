@@ -151,7 +151,7 @@ fn a_corrected_build_does_not_count_beside_one_that_took_a_further_pass() {
 
 #[test]
 fn a_round_with_an_upload_from_before_the_guard_is_built_without_it() {
-    for (rules, expected) in [(Rules::V1, Rule::AppSupplied), (Rules::LATEST, Rule::BuiltIn)] {
+    for (rules, expected) in [(Rules::V1, (Rule::BuiltIn, true)), (Rules::LATEST, (Rule::BuiltIn, false))] {
         let mut pair = LedgerPair::new(Keys::new(2, 2), Policy::new(2));
         pair.commit_block(BlockBody { rules, publication: pair.create_publication(), ..pair.create_body() });
         let submissions = vec![pair.create_submission(&[create_upload(0, 0)])];
@@ -160,7 +160,9 @@ fn a_round_with_an_upload_from_before_the_guard_is_built_without_it() {
         let mut harness = Harness { pair, ..Harness::new(1) };
         harness.add_holder(0, &[0, 1]);
         harness.add_holder(1, &[]);
-        let get_rule = |(_, task)| if let Task::Build { base: Some(base), .. } = task { Some(base.rule) } else { None };
+        let get_rule = |(_, task)| {
+            if let Task::Build { base: Some(base), .. } = task { Some((base.rule, base.is_unguarded)) } else { None }
+        };
         let actual = Vec::from_iter(list_builds(&harness.run_for(SETTLING_MS)).into_iter().filter_map(get_rule));
         assert_eq!(actual, [expected; 2], "{rules:?}");
     }

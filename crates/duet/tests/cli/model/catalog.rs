@@ -208,6 +208,7 @@ async fn an_import_of_an_export_keeps_every_status() {
     for version in [0, 2] {
         let output = deployment.run_at_leader(&format!("model restore --model-version {version}")).await;
         assert!(output.contains("1005 rows"), "{output}");
+        deployment.run_at_leader("withdraw").await;
     }
 
     // A later addition does not pass for an imported seed.
