@@ -1,6 +1,6 @@
 # A later seed passed for an imported one
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** In an imported deployment, a restore of a `.npy` file could erase a later track's seed. An export of an earlier version marked a later track's row as removed.
 

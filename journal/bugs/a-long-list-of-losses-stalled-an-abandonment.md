@@ -1,6 +1,6 @@
 # A long list of losses stalled an abandonment
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** With over 4,096 ranges of lost files, `duet abandon` chose a lost version as a shard's source, and asked to be repeated for ever.
 

@@ -1,6 +1,6 @@
 # A lost shard regained released rows
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** A shard that returned to a version before a lower `assigned_rows` got back its released rows, so they took no seed, or gave a new track an old one's values.
 

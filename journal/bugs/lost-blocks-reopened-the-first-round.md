@@ -1,6 +1,6 @@
 # Lost blocks reopened the first round
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** After an abandonment of blocks on empty coordinators, a newcomer's library could be summed among returning phones.
 

@@ -1,6 +1,6 @@
 # One current phone stalled a first round
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** If a change preceded the first upload, one current phone and 500 phones of 0.5.0 left the round waiting for 499 more libraries.
 

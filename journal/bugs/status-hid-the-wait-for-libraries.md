@@ -1,6 +1,6 @@
 # The status hid the wait for libraries
 
-**Found by** a tester that is a language model, in the source of an earlier fix.
+**Found by** a tester that is a language model, on real processes, in its check of an earlier fix.
 
 **How it showed.** `duet status` said "Accepting uploads" while a round refused every upload without a library.
 

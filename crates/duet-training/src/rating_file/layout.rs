@@ -3,7 +3,7 @@
 use super::columns::{Columns, TIME_COLUMN, advise_columns, is_time};
 use super::error::ParseError;
 use super::header::find_header;
-use super::names::is_index_name;
+use super::names::has_rating_word;
 use super::options::ReadOptions;
 use super::records::{
     AMBIGUOUS_COMMENT, COMMENT_MARKERS, Record, SAMPLE_RECORD_COUNT, Table, is_missing_value, is_number,
@@ -25,7 +25,7 @@ pub(super) struct Layout {
     preamble_end: usize,
     /// The line of the header, or else the first line of data.
     first_line: usize,
-    /// The number of leading columns that the header names as row numbers.
+    /// The number of columns before the IDs that can hold row numbers.
     index_column_count: usize,
     /// The number of entries that a Matrix Market file declares.
     declared_count: Option<usize>,
@@ -55,7 +55,8 @@ impl Layout {
         let columns = columns.map_err(|reason| ParseError::Line(reference.line, advise_columns(&reason, reference)))?;
         let (first_line, reference) = (reference.line, options.columns.is_none().then(|| reference.clone()));
         let names = header.iter().flat_map(|header| &header.fields);
-        let index_column_count = names.take_while(|name| is_index_name(name)).count();
+        let index_column_count =
+            names.take(columns.user.min(columns.track)).take_while(|name| !has_rating_word(name)).count();
         Ok(Self {
             header,
             columns,

@@ -26,8 +26,9 @@ fn normalize_name(name: &str) -> String {
     name.split(['(', '[', ':']).next().unwrap_or_default().replace('#', " number").to_snake_case()
 }
 
-pub(super) fn is_index_name(name: &str) -> bool {
-    INDEX_NAMES.contains(&&*normalize_name(name).replace('_', ""))
+/// Returns whether `name` has a word for a rating, as in `last_rating`, which can also name a time.
+pub(super) fn has_rating_word(name: &str) -> bool {
+    normalize_name(name).split('_').any(is_rating_name)
 }
 
 /// What the name of a column says about its values.
