@@ -2,7 +2,7 @@
 
 **Found by** a tester that is a language model, in the source of an earlier fix.
 
-**How it showed.** With a `min_round_size` of 1,000, `duet load` could wait for a library that no remaining session would send, or get rounds below their planned size.
+**How it showed.** With a `min_round_size` of 1,000, `duet load` could wait for a library that no remaining session would send, or get rounds below their planned size. Neither occurred in five runs.
 
 **Cause.** Its phones followed the ledger's advice, and its plan has a fixed number of sessions for each round.
 
