@@ -2,7 +2,7 @@
 
 use duet_client::*;
 
-use crate::lost_history::{list_uncovered_ratings, run_sessions, start_cluster};
+use crate::lost_history::{run_sessions, start_cluster};
 use crate::mock::*;
 use crate::send_limit::{interrupt_session, open_phone_with_limit_of_3_fetches};
 
@@ -57,8 +57,21 @@ async fn the_first_ratings_after_a_reinstall_without_any_are_sent() {
     let (cluster, storage) = (start_cluster(Default::default()), MemoryStorage::default());
     run_sessions(&cluster, &MemoryStorage::default(), &[]).await;
     run_sessions(&cluster, &storage, &[]).await;
-    let counts = run_sessions(&cluster, &storage, &list_uncovered_ratings(&cluster)).await;
+    let counts = run_sessions(&cluster, &storage, &create_ratings(3)).await;
     assert_eq!(counts, [1; 3], "ratings that were never summed are withheld");
+}
+
+/// Only the lost state knows its cover rows. An empty library of the ranking rule has up to 16.
+#[tokio::test]
+#[ignore = "known issue"]
+#[should_panic(expected = "the row counts the device twice")]
+async fn a_reinstalled_phone_counts_once_in_a_row_of_its_lost_cover() {
+    let cluster = start_cluster(duet_model::Settings { rule: duet_model::Rule::Ranking, ..Default::default() });
+    run_sessions(&cluster, &MemoryStorage::default(), &[]).await;
+    let cover_row = *cluster.lock().changed_rows.values().flatten().next().unwrap();
+    let (storage, ratings) = (MemoryStorage::default(), [create_ratings(1)[0], Rating { row: cover_row, value: 5.0 }]);
+    assert_eq!(run_sessions(&cluster, &storage, &ratings[..1]).await, [0]);
+    assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [0, 1], "the row counts the device twice");
 }
 
 /// The history records only the ratings that a session selects, so all others look as new as a new one.

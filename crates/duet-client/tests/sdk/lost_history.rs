@@ -11,9 +11,11 @@ use duet_model::{NoiseSettings, Rule, Settings};
 
 use crate::mock::*;
 
+/// The rows of `create_ratings(4)` get none of the phones' random cover, so their counts are those of the ratings alone.
 pub fn start_cluster(settings: Settings) -> MockCluster {
     let cluster = MockCluster::start_with_settings(1, settings);
     cluster.lock().has_one_subject = true;
+    cluster.lock().unassigned_rows = create_ratings(4).iter().map(|rating| rating.row).collect();
     cluster
 }
 
@@ -124,14 +126,7 @@ async fn the_first_ratings_after_a_reinstall_are_sent_if_the_empty_list_was_comp
     phone.declare_complete_ratings();
     phone.run_session(&[]).await.unwrap();
     cluster.lock().publish_version();
-    let ratings = list_uncovered_ratings(&cluster);
-    assert_eq!(run_sessions(&cluster, &storage, &ratings).await, [1; 3]);
-}
-
-/// Returns three ratings of rows that no upload has changed.
-pub fn list_uncovered_ratings(cluster: &MockCluster) -> Vec<Rating> {
-    let covered_rows = Vec::from_iter(cluster.lock().changed_rows.values().flatten().copied());
-    create_ratings(100).into_iter().filter(|rating| !covered_rows.contains(&rating.row)).take(3).collect()
+    assert_eq!(run_sessions(&cluster, &storage, &create_ratings(3)).await, [1; 3]);
 }
 
 struct CountingStorage(MemoryStorage, Arc<AtomicUsize>);

@@ -178,13 +178,15 @@ async fn a_deployment_switches_from_the_rating_rule_and_keeps_its_directions_and
         assert_eq!(new[COUNT_LANE..], old[COUNT_LANE..]);
     }
 
-    ratings.push(Rating { row: 1_900, value: 4.0 });
+    // The phone sends no rating to its random cover row.
+    let new_row = (1_900..).find(|&index| rows[index][COUNT_LANE] == 0).unwrap();
+    ratings.push(Rating { row: new_row as u32, value: 4.0 });
     phone.raise_min_version(Version(4)).await.unwrap();
     phone.run_session(&ratings).await.unwrap();
     let new_rows = download_rows(5).await;
-    assert_eq!(Vec::from_iter((0..rows.len()).filter(|&index| rows[index] != new_rows[index])), [1_900]);
-    assert!((0..DIMENSION).all(|lane| new_rows[1_900][lane].abs_diff(rows[1_900][lane]) == 1));
-    assert_eq!(new_rows[1_900][ACTIVITY_LANE], 1);
+    assert_eq!(Vec::from_iter((0..rows.len()).filter(|&index| rows[index] != new_rows[index])), [new_row]);
+    assert!((0..DIMENSION).all(|lane| new_rows[new_row][lane].abs_diff(rows[new_row][lane]) == 1));
+    assert_eq!(new_rows[new_row][ACTIVITY_LANE], 1);
 
     phone.raise_min_version(Version(5)).await.unwrap();
     assert!(phone.fetch_rows(&[]).await.unwrap().gram.is_some());

@@ -17,14 +17,17 @@ use crate::raw_http::RawRequest;
 use crate::support::{TestCluster, wait_until_ok};
 
 const MAX_STALENESS: u32 = 2;
+const ASSIGNED_ROW_COUNT: u32 = 5_000;
+/// These rows are unassigned, so the phones' random cover never changes their counts.
 const RATINGS: [Rating; 3] =
-    [Rating { row: 3, value: 5.0 }, Rating { row: 17, value: 4.0 }, Rating { row: 42, value: 1.0 }];
+    [Rating { row: 5_003, value: 5.0 }, Rating { row: 5_017, value: 4.0 }, Rating { row: 5_042, value: 1.0 }];
 
 /// Each upload is a round of its own.
 async fn start_cluster(coordinator_count: usize) -> TestCluster {
     TestCluster::start(1, |options| {
         (options.parameters.max_staleness, options.parameters.learning.rule) = (MAX_STALENESS, Rule::BuiltIn);
         options.parameters.options.max_device_listings = Some(0);
+        options.parameters.options.assigned_rows = Some(ASSIGNED_ROW_COUNT);
         options.coordinators_per_operator = coordinator_count;
     })
     .await

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use duet_dpf::{Backend, Evaluator, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable, serve_row};
-use duet_model::Settings;
+use duet_dpf::{Backend, Evaluator, FetchEvaluator, LANE_COUNT, Row, ServingRow, ServingTable};
+use duet_model::{Settings, TrackStatus};
 use duet_protocol::http::{Endpoint, ErrorCode, ServiceInfo, Window};
 use duet_protocol::*;
 
@@ -74,6 +74,8 @@ pub struct Operators {
     pub has_one_subject: bool,
     /// The rows that each upload of that subject changes, whether it is listed or not.
     pub changed_rows: BTreeMap<UploadId, Vec<u32>>,
+    /// The rows that are served as unassigned. Phones rate them as usual, and send them no cover.
+    pub unassigned_rows: Vec<u32>,
     pub listing_queries: Vec<NamedListingQuery>,
     /// This many of the first listings name no upload, like those of 0.5.0.
     pub unnamed_listing_count: usize,
@@ -152,6 +154,7 @@ impl Operators {
             scheduled_restores: VecDeque::new(),
             has_one_subject: false,
             changed_rows: BTreeMap::new(),
+            unassigned_rows: Vec::new(),
             listing_queries: Vec::new(),
             unnamed_listing_count: 0,
             upload_fault: None,
@@ -172,7 +175,13 @@ impl Operators {
 
     /// Returns the latest rows as phones fetch them.
     pub fn list_served_rows(&self) -> Vec<Row> {
-        self.get_latest_rows().iter().map(serve_row).collect()
+        self.create_serving_rows(self.get_latest_rows()).iter().map(ServingRow::decode).collect()
+    }
+
+    fn create_serving_rows(&self, rows: &[Row]) -> Vec<ServingRow> {
+        let mut rows = Vec::from_iter(rows.iter().map(|row| ServingRow::new(row, [0; 3])));
+        self.unassigned_rows.iter().for_each(|&index| rows[index as usize].set_status(TrackStatus::Unassigned as u8));
+        rows
     }
 
     pub fn list_requests(&self, kind: RequestKind) -> Vec<&Request> {
@@ -348,7 +357,7 @@ impl Operators {
         let (signed, rows) =
             if matches!(fault, Some(Fault::StaleVersion | Fault::StaleHelper)) { first } else { latest };
         let catalog = self.deployment.get_catalog();
-        let rows: Vec<_> = rows.iter().map(|row| ServingRow::new(row, [0; 3])).collect();
+        let rows = self.create_serving_rows(rows);
         let table = ServingTable::from_rows(catalog, &signed.record.compute_hash().0, &rows).unwrap();
         let evaluator = FetchEvaluator::new(catalog.clone(), Backend::detect());
         let [(leader_answer, _), (helper_answer, secret)] = PARTIES.map(|party| {
