@@ -18,8 +18,9 @@ use crate::scheduler::{Commands, Harness, MULTISET_KEY, SETTLING_MS, STEP_MS, cr
 
 const BATCH_COUNT: u32 = 6;
 
-/// Returns a harness with two workers that store every segment. Worker 0 has the whole first pass.
-fn start_builds(has_roles: bool, lacks_memory_for_wide_rows: bool) -> Harness {
+/// Returns a harness with two workers that store every segment. Worker 0 has the whole first pass. Each has the minimum
+/// memory for `memory_rule`, or else no limit, and its threads need `thread_bytes` of that.
+fn start_builds(has_roles: bool, memory_rule: Option<Rule>, thread_bytes: u64) -> Harness {
     let mut harness = Harness::new(BATCH_COUNT);
     let policy = Policy { min_workers_for_roles: if has_roles { 2 } else { 32 }, ..harness.pair.policy.clone() };
     harness.scheduler = Scheduler::new(Party::Leader, policy, MULTISET_KEY, harness.now);
@@ -32,10 +33,9 @@ fn start_builds(has_roles: bool, lacks_memory_for_wide_rows: bool) -> Harness {
             accumulators: Vec::from_iter((number == 0).then_some(accumulator)),
             ..create_registration(number)
         };
-        // The memory for wide rows is there, unless threads use a part of it.
         let parameters = harness.pair.get_chain().get_parameters();
-        registration.load.memory_bytes = Some(compute_required_bytes(&parameters, Rule::AppSupplied, 1));
-        registration.load.thread_bytes = lacks_memory_for_wide_rows.into();
+        registration.load.memory_bytes = memory_rule.map(|rule| compute_required_bytes(&parameters, rule, 1));
+        registration.load.thread_bytes = thread_bytes;
         harness.add_worker(number, registration);
     }
     harness.run_for(SETTLING_MS);
@@ -77,7 +77,7 @@ fn list_announced_shards(commands: &Commands) -> Vec<Vec<u32>> {
 fn serving_workers_share_a_further_pass_unless_a_worker_has_erred() {
     for (has_roles, is_contradicted, expected) in [(true, false, &[4, 2][..]), (true, true, &[6]), (false, false, &[6])]
     {
-        let mut harness = start_builds(has_roles, false);
+        let mut harness = start_builds(has_roles, None, 0);
         if is_contradicted {
             harness.report_event(1, AggregationEvent::PassesContradicted);
         }
@@ -95,12 +95,16 @@ fn serving_workers_share_a_further_pass_unless_a_worker_has_erred() {
 /// No shard is built, as when the other operator has begun with another slice.
 #[test]
 fn workers_with_the_minimum_memory_hold_one_slice_of_a_further_pass_at_a_time() {
-    assert_eq!(list_announced_shards(&request_totals(&mut start_builds(false, false))), [[0, 1]]);
-    let mut harness = start_builds(false, true);
-    let commands = request_totals(&mut harness);
-    assert_eq!(list_announced_shards(&commands), [[0]]);
-    assert!(list_announced_shards(&harness.run_for(1000)).is_empty(), "the first slice is still evaluated");
-    harness.report_event(0, AggregationEvent::PartEnded(list_parts(&commands)[&0].0, Some(create_digest(1))));
-    assert!(list_announced_shards(&harness.run_for(10_000)).is_empty(), "its totals are still awaited");
-    assert_eq!(list_announced_shards(&harness.run_for(6000)), [[1]]);
+    for memory_rule in [None, Some(Rule::AppSupplied)] {
+        assert_eq!(list_announced_shards(&request_totals(&mut start_builds(false, memory_rule, 0))), [[0, 1]]);
+    }
+    for (memory_rule, thread_bytes) in [(Rule::BuiltIn, 0), (Rule::AppSupplied, 1)] {
+        let mut harness = start_builds(false, Some(memory_rule), thread_bytes);
+        let commands = request_totals(&mut harness);
+        assert_eq!(list_announced_shards(&commands), [[0]]);
+        assert!(list_announced_shards(&harness.run_for(1000)).is_empty(), "the first slice is still evaluated");
+        harness.report_event(0, AggregationEvent::PartEnded(list_parts(&commands)[&0].0, Some(create_digest(1))));
+        assert!(list_announced_shards(&harness.run_for(10_000)).is_empty(), "its totals are still awaited");
+        assert_eq!(list_announced_shards(&harness.run_for(6000)), [[1]]);
+    }
 }
