@@ -8,7 +8,7 @@ from before an agreed restore, `duet confirm-ledger` succeeded and the restore w
 **Cause.** The abandonment cleared whatever was scheduled, because the lost blocks might have applied it. The block of an agreement did not count as acked, so no worker recorded it.
 
 **Fix.** Under rules 5 the record from which the chain continues decides whether a scheduled change or catalog update was published, and one that was not stays. An agreement is an acked block, which workers
-record within about a second. The preview of lost blocks says that their unpublished changes are given up.
+record within about a second. The preview of lost blocks says that their unpublished changes are given up. This fix [voided intact rounds](lost-agreement-voided-the-open-round.md) at first.
 
 **Open.** Workers record only the height of that block. What was agreed after the backups and not published is therefore not applied, and the rows of such an addition go to the next one.
 The ledger also forgets the inputs of the additions that lost blocks have published, so a repeated command adds those tracks again. Both need the update itself in the workers' records and in the approval, which was not attempted.

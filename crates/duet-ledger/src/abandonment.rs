@@ -44,7 +44,7 @@ pub struct FileSet(BTreeMap<FileGroup, IndexSet>);
 /// What the workers know of the blocks that a ledger lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LostBlocks {
-    /// The highest block that the ledger lacks.
+    /// The result of [`Chain::find_missing_block`](crate::Chain::find_missing_block).
     pub block: AckedBlock,
     /// The latest version that a worker or a ledger has.
     pub model: SignedModel,
@@ -184,6 +184,12 @@ impl fmt::Display for LostBlocks {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (height, first_round, last_round) =
             (self.block.height, self.model.get_version(), self.end_round.0.saturating_sub(1));
+        if self.block.is_agreement() {
+            return write!(
+                formatter,
+                "the blocks up to block {height}, and with them an agreed change or catalog update"
+            );
+        }
         write!(
             formatter,
             "the blocks up to block {height}, and with them the uploads of rounds {first_round} to {last_round}"

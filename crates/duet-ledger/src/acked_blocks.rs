@@ -9,15 +9,30 @@ use crate::{Chain, Rules, TermId};
 
 /// Each block hashes 16 bytes for each term.
 const MAX_TERM_COUNT: usize = 256;
+/// The IDs of real terms are random.
+const AGREEMENT_TERM_ID: TermId = TermId(u64::MAX);
 
 /// A block that has listed an upload, sealed a round or published one. The blocks of one term form one chain, and a fork
-/// begins with a new term, so no two co-signed blocks have the same value.
+/// begins with a new term, so no two co-signed blocks have the same value. See also [`Self::from_agreement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AckedBlock {
     /// The block's height.
     pub height: u64,
     /// The term in which the leader's primary proposed it.
     pub term_id: TermId,
+}
+
+impl AckedBlock {
+    /// Returns the value of a block that has agreed on a change or a catalog update. Such blocks share a term of their own,
+    /// so that a ledger can lack one of them and still be known to hold every round.
+    pub fn from_agreement(height: u64) -> Self {
+        Self { height, term_id: AGREEMENT_TERM_ID }
+    }
+
+    /// Returns whether this is a value of [`Self::from_agreement`].
+    pub fn is_agreement(self) -> bool {
+        self.term_id == AGREEMENT_TERM_ID
+    }
 }
 
 /// The last [`AckedBlock`] of each of the latest terms that have one.
@@ -38,13 +53,23 @@ impl AckedBlocks {
         self.0.iter().map(|(&term_id, &height)| AckedBlock { height, term_id })
     }
 
-    /// Returns the highest block.
+    /// Returns the highest block that is not an agreement.
     pub fn get_latest(&self) -> Option<AckedBlock> {
-        self.iter().max()
+        self.iter().filter(|block| !block.is_agreement()).max()
+    }
+
+    /// Returns the highest agreement.
+    pub fn get_agreement(&self) -> Option<AckedBlock> {
+        self.0.get(&AGREEMENT_TERM_ID).copied().map(AckedBlock::from_agreement)
     }
 }
 
 impl Chain {
+    /// Returns the highest of `blocks` that this chain lacks. It is an agreement only if the chain lacks no other block.
+    pub fn find_missing_block(&self, blocks: &AckedBlocks) -> Option<AckedBlock> {
+        blocks.iter().filter(|block| !self.covers_block(*block)).max_by_key(|block| (!block.is_agreement(), *block))
+    }
+
     /// Returns whether this chain holds the uploads and versions that `block` stands for, or has abandoned them.
     pub fn covers_block(&self, block: AckedBlock) -> bool {
         self.get_checkpoint().covers_block(block) || AckedBlocks::from_iter(self.get_upgrade_block()).covers(block)

@@ -249,7 +249,7 @@ impl Cosigner {
         PeerStatus {
             is_synchronized: self.is_synchronized,
             ledger_origin: LedgerOrigin::Original,
-            acked_block: None,
+            acked_blocks: Default::default(),
             open_round: ledger.get_chain().get_open_round(),
             is_paused: self.has_own_pause(ledger.get_settings()),
             pauses: self.create_pause_report(ledger.get_settings()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use duet_ledger::{AckedBlock, Attestation, Endorsement};
+use duet_ledger::{AckedBlocks, Attestation, Endorsement};
 use duet_protocol::{Digest, Round, SealingKey, Signed, Version};
 use serde::Serialize;
 
@@ -17,8 +17,8 @@ pub struct PeerStatus {
     pub is_synchronized: bool,
     /// Where the sender's ledger comes from.
     pub ledger_origin: LedgerOrigin,
-    /// The block that the sender's workers record. The receiver's do so too, so that either operator's reveal its loss.
-    pub acked_block: Option<AckedBlock>,
+    /// The blocks that the sender's workers record. The receiver's do so too, so that either operator's reveal their loss.
+    pub acked_blocks: AckedBlocks,
     /// The open round of the sender's chain. It has committed the seals of all earlier rounds.
     pub open_round: Round,
     /// Whether the administrator has paused the rounds.

@@ -12,9 +12,11 @@ use duet_protocol::{
 
 use super::round_size::compute_min_round_size;
 use super::summary::{Summary, extend_round_hash};
-use super::{Chain, ScheduledChange};
+use super::{Chain, MAX_UNPUBLISHED_ROUNDS, ScheduledChange};
 use crate::abandonment::MAX_RANGE_COUNT;
-use crate::{Abandonment, Batch, CosignedChange, LedgerError, LostBlocks, LostFiles, Rules, SegmentId, SignedModel};
+use crate::{
+    Abandonment, AckedBlock, Batch, CosignedChange, LedgerError, LostBlocks, LostFiles, Rules, SegmentId, SignedModel,
+};
 
 /// The block after abandoned ones has the next multiple of this height, which no lost block can have reached.
 const HEIGHT_STEP: u64 = 1_000_000_000;
@@ -29,6 +31,8 @@ pub(super) struct AbandonmentDelta {
     batches: Batches,
     /// The later version from which the chain continues.
     model: Option<SignedModel>,
+    /// See [`Chain::abandons_only_agreements`].
+    pub(super) is_of_agreements: bool,
 }
 
 impl Chain {
@@ -47,13 +51,27 @@ impl Chain {
         files.list_replaced_shards(Version(self.get_next_version().0.saturating_sub(1)), replacement)
     }
 
+    /// Returns whether `abandonment` is of blocks that have changed no round: the workers know no other missing block than an
+    /// agreement, no later version, and no released total of a round that is open here.
+    pub(super) fn abandons_only_agreements(&self, abandonment: &Abandonment) -> bool {
+        matches!(abandonment, Abandonment::Blocks(LostBlocks { block, model, end_round })
+            if block.is_agreement()
+                && model.get_version() < self.get_next_version()
+                && end_round.0 <= self.get_open_round().0 + MAX_UNPUBLISHED_ROUNDS)
+    }
+
     /// Applies `abandonment`, which has passed [`Self::check_abandonment`], to a copy of this chain's `summary`.
     pub(super) fn execute_abandonment(&self, abandonment: &Abandonment, summary: &mut Summary) -> AbandonmentDelta {
         let parameters = self.deployment.get_parameters();
         let mut execution = Execution { chain: self, parameters, summary, batches: self.state.batches.clone() };
+        let is_of_agreements = self.abandons_only_agreements(abandonment);
         let model = match abandonment {
             Abandonment::Files { files, replacement } => {
                 execution.abandon_files(files, replacement);
+                None
+            }
+            Abandonment::Blocks(blocks) if is_of_agreements => {
+                execution.abandon_agreements(blocks.block);
                 None
             }
             Abandonment::Blocks(blocks) => execution.abandon_blocks(blocks),
@@ -64,11 +82,11 @@ impl Chain {
         };
         summary.counters.round_hashes = batches.iter().map(|(round, batches)| (*round, hash_round(batches))).collect();
         summary.extension.changes.count += 1;
-        AbandonmentDelta { batches, model }
+        AbandonmentDelta { batches, model, is_of_agreements }
     }
 
     /// Completes the block of an abandonment, whose summary the chain already has.
-    pub(super) fn apply_abandonment(&mut self, AbandonmentDelta { batches, model }: &AbandonmentDelta) {
+    pub(super) fn apply_abandonment(&mut self, AbandonmentDelta { batches, model, .. }: &AbandonmentDelta) {
         let mut state = std::mem::take(&mut self.state);
         state.batches = batches.clone();
         if let Some(model) = model {
@@ -232,6 +250,19 @@ impl Execution<'_> {
         self.summary.counters.open_next_round();
     }
 
+    /// Keeps every round. A lost block with uploads that a stopped worker reveals later is therefore still missing.
+    fn abandon_agreements(&mut self, block: AckedBlock) {
+        self.summary.extension_v5.min_agreement_height = self.record_lost_blocks(block);
+    }
+
+    /// Names the blocks up to `block` as lost in the next version, and returns the height at which the chain continues.
+    fn record_lost_blocks(&mut self, block: AckedBlock) -> u64 {
+        let (height, next_version) = (self.chain.get_height(), self.chain.get_next_version());
+        let round = self.summary.counters.get_oldest_unpublished_round();
+        self.record_loss(round, Loss::Blocks { height, next_version, acked_height: block.height });
+        (block.height.max(self.chain.get_next_height()) / HEIGHT_STEP + 1) * HEIGHT_STEP
+    }
+
     /// Returns the model of `blocks` if the chain continues from it.
     fn abandon_blocks(&mut self, LostBlocks { block, model, end_round }: &LostBlocks) -> Option<SignedModel> {
         let (height, next_version) = (self.chain.get_height(), self.chain.get_next_version());
@@ -245,8 +276,8 @@ impl Execution<'_> {
             self.summary.extension_v4.retention = None;
         }
         later_model.iter().for_each(|model| self.resume_from_model(model));
+        self.summary.extension_v4.losses.min_height = self.record_lost_blocks(*block);
         let first_round = self.summary.counters.get_oldest_unpublished_round();
-        self.record_loss(first_round, Loss::Blocks { height, next_version, acked_height: block.height });
         for round in (first_round.0..end_round.0).map(Round) {
             self.record_loss(round, Loss::Round(None));
         }
@@ -256,9 +287,7 @@ impl Execution<'_> {
         if self.summary.rules >= Rules::V5 {
             self.summary.extension_v5.libraries.forget_counts();
         }
-        let losses = &mut self.summary.extension_v4.losses;
-        losses.end_round = end_round;
-        losses.min_height = (block.height.max(self.chain.get_next_height()) / HEIGHT_STEP + 1) * HEIGHT_STEP;
+        self.summary.extension_v4.losses.end_round = end_round;
         later_model
     }
 

@@ -219,7 +219,8 @@ impl Chain {
     pub(crate) fn accepts_agreement(&self, Agreement { approval, endorsement }: &Agreement, rules: Rules) -> bool {
         let is_in_turn = || match (&approval.change, self.get_scheduled_change()) {
             (CosignedChange::Abandon(abandonment), _) => {
-                rules >= Rules::V4 && self.check_abandonment(abandonment).is_ok()
+                let min_rules = if self.abandons_only_agreements(abandonment) { Rules::V5 } else { Rules::V4 };
+                rules >= min_rules && self.check_abandonment(abandonment).is_ok()
             }
             (CosignedChange::SetParameters(_), Some(scheduled)) => rules >= Rules::V4 && scheduled.round.is_none(),
             (_, scheduled) => scheduled.is_none() && self.get_latest_version().is_some(),

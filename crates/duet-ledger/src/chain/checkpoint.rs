@@ -77,7 +77,9 @@ impl Checkpoint {
 
     /// Returns whether its chain holds `block`, or has abandoned the blocks of that height, whatever their branch.
     pub fn covers_block(&self, block: AckedBlock) -> bool {
-        self.get_acked_blocks().covers(block) || block.height < self.summary.extension_v4.losses.min_height
+        self.get_acked_blocks().covers(block)
+            || block.height < self.summary.extension_v4.losses.min_height
+            || block.is_agreement() && block.height < self.summary.extension_v5.min_agreement_height
     }
 
     /// Checks that both operators signed exactly this state, so that adopting it takes nothing on trust.

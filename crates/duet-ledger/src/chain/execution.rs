@@ -102,6 +102,10 @@ impl Chain {
             let block = AckedBlock { height: self.get_next_height(), term_id: body.term_id };
             execution.delta.summary.extension_v3.acked_blocks.extend([block]);
         }
+        if execution.has_rules(Rules::V5) && execution.has_agreement() {
+            let block = AckedBlock::from_agreement(self.get_next_height());
+            execution.delta.summary.extension_v3.acked_blocks.extend([block]);
+        }
         let Execution { delta, acks, .. } = execution;
         let ack_tree = UploadTree::new(&acks);
         let header = BlockHeader {
@@ -215,13 +219,21 @@ impl Execution<'_> {
         self.delta.summary.rules >= rules
     }
 
-    /// Returns whether an upload or a catalog update was listed, a round was sealed or published, or data was abandoned.
-    /// From [`Rules::V5`] on an agreed change counts too. Version 0 is the same in every chain.
+    /// Returns whether a change, an abandonment or a catalog update took effect.
+    fn has_agreement(&self) -> bool {
+        self.delta.summary.extension.changes.count != self.chain.get_change_count() || self.has_catalog_agreement()
+    }
+
+    fn has_catalog_agreement(&self) -> bool {
+        self.delta.summary.extension_v4.catalog.count != self.chain.get_catalog_update_count()
+    }
+
+    /// Returns whether an upload was listed, a round was sealed or published, or more than agreements was abandoned. Before
+    /// [`Rules::V5`] a catalog update counts too. Version 0 is the same in every chain.
     fn has_changed_rounds(&self) -> bool {
         !self.delta.batches.is_empty()
-            || self.delta.abandonment.is_some()
-            || self.has_rules(Rules::V5) && self.delta.summary.extension.changes.count != self.chain.get_change_count()
-            || self.delta.summary.extension_v4.catalog.count != self.chain.get_catalog_update_count()
+            || self.delta.abandonment.as_ref().is_some_and(|abandonment| !abandonment.is_of_agreements)
+            || !self.has_rules(Rules::V5) && self.has_catalog_agreement()
             || self.delta.summary.counters.open_round != self.chain.get_open_round()
             || self.delta.publication.as_ref().is_some_and(|(record, _)| record.version > Version(0))
     }

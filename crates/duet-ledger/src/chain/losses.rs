@@ -61,7 +61,9 @@ impl LossState {
 impl Checkpoint {
     /// Returns the height of the next block of its chain.
     pub fn get_next_height(&self) -> u64 {
-        (self.get_height() + 1).max(self.summary.extension_v4.losses.min_height)
+        let min_height =
+            self.summary.extension_v4.losses.min_height.max(self.summary.extension_v5.min_agreement_height);
+        (self.get_height() + 1).max(min_height)
     }
 }
 

@@ -88,6 +88,8 @@ pub(super) struct ExtensionV5 {
     pub(super) app_supplied_round: Option<Round>,
     /// The hash of each entry of [`Checkpoint::devices`](super::Checkpoint::devices).
     pub(super) device_hashes: BTreeMap<Round, Digest>,
+    /// The height of the first block after the last abandonment of only agreements. It is above every lost block.
+    pub(super) min_agreement_height: u64,
 }
 
 /// The first version that was published in one hour of the ledger's time.

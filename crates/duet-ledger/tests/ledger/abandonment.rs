@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use duet_ledger::{
-    Abandonment, Approval, BlobId, BlockBody, Chain, Command, CosignedChange, LostBlocks, LostFiles, Policy,
-    RetentionPolicy, Rules, SignedModel, TermId, UploadStatus, Verdict,
+    Abandonment, AckedBlock, Approval, BlobId, BlockBody, Chain, Command, CosignedChange, LostBlocks, LostFiles,
+    Policy, RetentionPolicy, Rules, SignedModel, TermId, UploadStatus, Verdict,
 };
 use duet_protocol::{FileGroup, IndexSet, ListSummary, Loss, Party, Round, UpdateOrigin, UploadId, Version};
 use rand::rngs::ChaCha8Rng;
@@ -28,7 +28,16 @@ fn abandon_blobs(pair: &mut LedgerPair, blobs: impl IntoIterator<Item = BlobId>)
 
 /// Returns the abandonment of what `lost` holds, as its workers would know it.
 pub fn create_block_abandonment(lost: &Chain) -> CosignedChange {
-    let (latest, block) = (lost.get_latest_version().unwrap(), lost.get_acked_blocks().get_latest().unwrap());
+    create_abandonment_up_to(lost, lost.get_acked_blocks().get_latest().unwrap())
+}
+
+/// Returns the abandonment of what `backup` lacks of `lost`.
+pub fn create_backup_abandonment(lost: &Chain, backup: &Chain) -> CosignedChange {
+    create_abandonment_up_to(lost, backup.find_missing_block(lost.get_acked_blocks()).unwrap())
+}
+
+fn create_abandonment_up_to(lost: &Chain, block: AckedBlock) -> CosignedChange {
+    let latest = lost.get_latest_version().unwrap();
     let model = SignedModel::new(latest.clone(), lost.get_manifest(latest.record.version).unwrap().clone());
     let end_round = Round(latest.record.version.0 + 2);
     CosignedChange::Abandon(Abandonment::Blocks(LostBlocks { block, model, end_round }).into())
@@ -257,13 +266,70 @@ fn a_change_that_the_old_ledger_holds_is_applied_once_after_lost_blocks() {
     }
 }
 
+/// Returns two ledgers with one upload in the open round. Only the second has agreed on a restore.
+fn lose_agreement() -> (LedgerPair, LedgerPair) {
+    let mut lost = create_pair(2);
+    submit_separately(&mut lost, [0], 0);
+    let backup = lost.clone();
+    lost.commit_block(lost.create_body());
+    assert!(commit_change(&mut lost, create_restore()));
+    (backup, lost)
+}
+
 #[test]
 fn a_ledger_from_before_an_agreed_change_lacks_an_acked_block() {
-    let mut pair = create_pair(2);
-    submit_separately(&mut pair, [0], 0);
-    let backup = pair.get_chain().clone();
+    let (backup, lost) = lose_agreement();
+    let expected = AckedBlock::from_agreement(lost.get_chain().get_height());
+    assert_eq!(backup.get_chain().find_missing_block(lost.get_chain().get_acked_blocks()), Some(expected));
+}
+
+#[test]
+fn an_abandonment_of_only_an_agreement_names_it_and_keeps_the_open_round() {
+    let (mut pair, lost) = lose_agreement();
+    let (backup, lost) = (pair.get_chain().clone(), lost.get_chain());
+    assert!(commit_change(&mut pair, create_backup_abandonment(lost, &backup)));
+    assert_eq!(pair.get_chain().find_missing_block(lost.get_acked_blocks()), None);
+    // The same backup can be restored again without the loss of a round.
+    assert_eq!(pair.get_chain().get_acked_blocks().get_latest(), backup.get_acked_blocks().get_latest());
+    let later_backup = pair.get_chain().clone();
     assert!(commit_change(&mut pair, create_restore()));
-    assert!(!backup.covers_block(pair.get_chain().get_acked_blocks().get_latest().unwrap()));
+    assert!(later_backup.find_missing_block(pair.get_chain().get_acked_blocks()).is_some_and(AckedBlock::is_agreement));
+    submit_separately(&mut pair, [1], 0);
+    let loss = Loss::Blocks { height: backup.get_height(), next_version: Version(1), acked_height: lost.get_height() };
+    assert_eq!(publish_losses(&mut pair), (summarize_uploads(0, &[0, 1]), vec![loss]));
+}
+
+#[test]
+fn an_abandonment_of_only_an_agreement_does_not_cover_a_lost_upload() {
+    let (mut pair, mut lost) = lose_agreement();
+    let change = create_backup_abandonment(lost.get_chain(), pair.get_chain());
+    submit_separately(&mut lost, [1], 0);
+    let upload_block = lost.get_chain().get_acked_blocks().get_latest();
+    let later_change = create_size_change(&lost, 2, 50);
+    (0..2).for_each(|_| lost.publish_version());
+    assert!(commit_change(&mut lost, later_change));
+    let blocks = upload_block.into_iter().chain(lost.get_chain().get_acked_blocks().get_agreement()).collect();
+    assert_eq!(pair.get_chain().find_missing_block(&blocks), upload_block);
+    assert!(commit_change(&mut pair, change));
+    assert_eq!(pair.get_chain().find_missing_block(&blocks), upload_block);
+}
+
+#[test]
+fn a_lost_agreement_voids_the_open_round_if_a_worker_knows_its_total_or_its_version() {
+    for is_published in [false, true] {
+        let (mut pair, mut lost) = lose_agreement();
+        let block = lost.get_chain().get_acked_blocks().get_agreement().unwrap();
+        submit_separately(&mut lost, [1], 0);
+        if is_published {
+            lost.publish_version();
+        }
+        let latest = lost.get_chain().get_latest_version().unwrap();
+        let manifest = lost.get_chain().get_manifest(latest.record.version).unwrap();
+        let blocks =
+            LostBlocks { block, model: SignedModel::new(latest.clone(), manifest.clone()), end_round: Round(3) };
+        assert!(commit_change(&mut pair, CosignedChange::Abandon(Abandonment::Blocks(blocks).into())));
+        assert!(matches!(publish_losses(&mut pair).1[..], [Loss::Blocks { .. }, Loss::Round(None)]));
+    }
 }
 
 /// What the operators may have summed and the phones may have been told, on any branch.
@@ -350,7 +416,7 @@ fn random_abandonments_sum_no_round_and_no_upload_twice_and_name_every_lost_ack(
                 9 if is_backup_old => {
                     (pair, term_id, restore_count) = (backup.clone(), TermId(term_id.0 + 1), restore_count + 1);
                     (blobs, garbage) = Default::default();
-                    Some(create_block_abandonment(&chain))
+                    Some(create_backup_abandonment(&chain, backup.get_chain()))
                 }
                 10..13 => {
                     backup = pair.clone();

@@ -55,11 +55,11 @@ fn commit_update(pair: &mut LedgerPair, change: CatalogChange) -> bool {
 fn an_update_shares_the_open_round_and_expires_no_upload() {
     let mut pair = create_pair();
     pair.submit_uploads(&[create_upload(1, 1)]);
-    let (agreement, acked_block) =
-        (sign_update(&pair, ADDITION, Party::Helper), pair.get_chain().get_acked_blocks().get_latest());
+    let (agreement, backup) = (sign_update(&pair, ADDITION, Party::Helper), pair.get_chain().clone());
     let blob = agreement.update.list_blobs()[0];
     assert!(commit_agreement(&mut pair, agreement.clone()));
-    assert!(pair.get_chain().get_acked_blocks().get_latest() != acked_block);
+    let expected = duet_ledger::AckedBlock::from_agreement(pair.get_chain().get_height());
+    assert_eq!(backup.find_missing_block(pair.get_chain().get_acked_blocks()), Some(expected));
     assert!(pair.get_chain().list_active_blobs().any(|active| active == blob));
     pair.fill_round();
     assert_eq!(pair.get_chain().derive_next_assignment().assigned_row_count, 1600);

@@ -19,7 +19,7 @@ use crate::fixture::{Keys, LedgerPair, create_populated_pair};
 
 pub type ExtensionV3 = (Version, BTreeMap<u64, u64>, Round);
 pub type ExtensionV4 = (u64, Round, Option<RetentionState>, Option<MutableParameters>, LossState, CatalogState);
-pub type ExtensionV5 = (LibraryState, Version, Option<Round>, BTreeMap<Round, Digest>);
+pub type ExtensionV5 = (LibraryState, Version, Option<Round>, BTreeMap<Round, Digest>, u64);
 type LibraryState = ([(Round, [u32; 3]); 2], u32, Round, Version);
 pub type Devices = BTreeMap<Round, Vec<[u8; 8]>>;
 type CatalogState = (u64, Option<(Round, CatalogUpdate)>, Vec<AgreedCatalogUpdate>, Vec<(u64, u32)>);

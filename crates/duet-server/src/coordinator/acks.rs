@@ -3,6 +3,7 @@
 //! If both operators' ledgers are old, they agree with each other and would sign new blocks in place of acked ones. Only
 //! the workers know better, from their [`LedgerRecord`](duet_control::LedgerRecord).
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,20 +34,31 @@ struct AckRecords {
 
 /// The ledger lacks a block that a worker has recorded.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "the ledger {} block {height}, but a worker has acked uploads in block {acked_height} or seen them published there; \
-     it needs a ledger with that block from a coordinator of either operator, or else `duet abandon`",
-    if .height < .acked_height { "ends at" } else { "has continued an old copy up to" }
-)]
 pub(super) struct MissingAcks {
     height: u64,
-    acked_height: u64,
+    block: AckedBlock,
+}
+
+impl fmt::Display for MissingAcks {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (height, acked_height) = (self.height, self.block.height);
+        let position = if height < acked_height { "ends at" } else { "has continued an old copy up to" };
+        let evidence = match self.block.is_agreement() {
+            true => format!("has recorded an agreed change or catalog update in block {acked_height}"),
+            false => format!("has acked uploads in block {acked_height} or seen them published there"),
+        };
+        write!(
+            formatter,
+            "the ledger {position} block {height}, but a worker {evidence}; it needs a ledger with that block from a \
+             coordinator of either operator, or else `duet abandon`"
+        )
+    }
 }
 
 impl MissingAcks {
     /// Returns whether the helper's ledger of `peer_height` may have the block. This ledger can end with its replacement.
     pub(super) fn may_be_in_ledger(self, peer_height: u64) -> bool {
-        peer_height >= self.acked_height && (peer_height > self.height || self.acked_height == self.height)
+        peer_height >= self.block.height && (peer_height > self.height || self.block.height == self.height)
     }
 }
 
@@ -57,7 +69,7 @@ impl AckRecords {
     }
 
     fn find_missing_block(&self, chain: &Chain) -> Option<AckedBlock> {
-        self.known_blocks.iter().filter(|block| !chain.covers_block(*block)).max()
+        chain.find_missing_block(&self.known_blocks)
     }
 
     fn sample_chain(&mut self, now: Duration, chain: &Chain) {
@@ -68,7 +80,7 @@ impl AckRecords {
         {
             self.sample = Some((now, chain.get_next_version()));
             self.latest_block = chain.get_acked_blocks().get_latest();
-            self.known_blocks.extend(self.latest_block);
+            self.known_blocks.extend(self.latest_block.into_iter().chain(chain.get_acked_blocks().get_agreement()));
         }
     }
 }
@@ -98,25 +110,27 @@ impl AckTracker {
         }
     }
 
-    /// Takes the `block` that the other operator has reported.
-    pub(super) fn handle_peer_block(&self, block: Option<AckedBlock>) {
+    /// Takes the `blocks` that the other operator has reported.
+    pub(super) fn handle_peer_blocks(&self, blocks: &AckedBlocks) {
         let mut records = self.records.lock();
         // The helper's own last block can still be voided, so it passes on only those that the leader has committed.
         if self.coordinator.party == Party::Helper {
-            records.latest_block = records.latest_block.max(block);
+            records.latest_block = records.latest_block.max(blocks.get_latest());
         }
-        records.known_blocks.extend(block);
+        records.known_blocks.extend(blocks.iter());
         self.records.wake_loop();
     }
 
-    /// Returns the block for the workers of both operators to record, so that it outlasts those that have sent the ack.
-    pub(super) fn sample_acked_block(&self) -> Option<AckedBlock> {
+    /// Returns the blocks for the workers of both operators to record, so that they outlast those that have sent the ack.
+    /// An agreement always comes with the latest other block, so its record shows whether a ledger lacks any round before it.
+    pub(super) fn sample_acked_blocks(&self) -> AckedBlocks {
         let mut records = self.records.lock();
         self.coordinator.read_chain(|chain| {
             if self.coordinator.party == Party::Leader {
                 records.sample_chain(self.start_time.elapsed(), chain);
             }
-            records.find_missing_block(chain).or(records.latest_block)
+            let missing_block = records.find_missing_block(chain).filter(|block| !block.is_agreement());
+            missing_block.or(records.latest_block).into_iter().chain(records.known_blocks.get_agreement()).collect()
         })
     }
 
@@ -134,7 +148,7 @@ impl AckTracker {
     pub(super) fn find_missing_acks(&self) -> Option<MissingAcks> {
         let records = self.records.lock();
         self.coordinator.read_chain(|chain| {
-            Some(MissingAcks { height: chain.get_height(), acked_height: records.find_missing_block(chain)?.height })
+            Some(MissingAcks { height: chain.get_height(), block: records.find_missing_block(chain)? })
         })
     }
 
@@ -174,7 +188,8 @@ mod tests {
     fn a_ledger_of_equal_height_may_have_the_block_that_the_last_one_replaced() {
         for (acked_height, expected) in [(7, [false, false, true]), (8, [false, true, true]), (9, [false, false, true])]
         {
-            let missing = MissingAcks { height: 8, acked_height };
+            let missing =
+                MissingAcks { height: 8, block: AckedBlock { height: acked_height, term_id: Default::default() } };
             assert_eq!([7, 8, 9].map(|peer_height| missing.may_be_in_ledger(peer_height)), expected);
         }
     }

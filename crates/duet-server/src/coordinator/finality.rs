@@ -34,7 +34,7 @@ impl PrimaryState {
     }
 
     pub(super) async fn handle_confirm_version(self: Arc<Self>, request: ConfirmVersion) -> Result<()> {
-        self.acks.handle_peer_block(Some(request.block));
+        self.acks.handle_peer_blocks(&[request.block].into_iter().collect());
         Ok(())
     }
 

@@ -67,19 +67,19 @@ impl PrimaryState {
 
     fn create_ledger_record(&self) -> LedgerRecord {
         let settings = self.coordinator.read_ledger(|ledger| ledger.get_settings().clone());
-        LedgerRecord { acked_blocks: self.acks.sample_acked_block().into_iter().collect(), settings }
+        LedgerRecord { acked_blocks: self.acks.sample_acked_blocks(), settings }
     }
 
     fn create_peer_status(&self) -> PeerStatus {
-        let (acked_block, ledger_origin) = (self.acks.sample_acked_block(), self.coordinator.get_ledger_origin());
+        let (acked_blocks, ledger_origin) = (self.acks.sample_acked_blocks(), self.coordinator.get_ledger_origin());
         let (key, scheduler, cosigner) = (self.update_sealing_keys().0, self.scheduler.lock(), self.cosigner.lock());
         let status =
             self.coordinator.read_ledger(|ledger| cosigner.create_status(self.get_time(), &scheduler, ledger, key));
-        PeerStatus { acked_block, ledger_origin, ..status }
+        PeerStatus { acked_blocks, ledger_origin, ..status }
     }
 
     fn record_peer_status(&self, status: PeerStatus) {
-        self.acks.handle_peer_block(status.acked_block);
+        self.acks.handle_peer_blocks(&status.acked_blocks);
         self.cosigner.lock().handle_peer_status(self.get_time(), status);
         self.scheduler.wake_loop();
         self.proposer.wake_loop();

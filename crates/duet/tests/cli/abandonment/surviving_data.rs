@@ -12,7 +12,9 @@ use super::{
     PARTIES, abandon_at_both, complete_round, delete_copies, list_files, start_cluster, wait_for_output,
     wait_for_stored_records, wait_for_version,
 };
-use crate::old_ledgers::{back_up_nodes, kill_nodes, list_nodes, open_phones, restore_nodes, start_nodes};
+use crate::old_ledgers::{
+    back_up_nodes, kill_nodes, list_nodes, open_phones, read_record, restore_nodes, start_nodes, wait_for_status,
+};
 use crate::record_pages::read_page;
 use crate::support::{assert_failure, run_duet, wait_until};
 
@@ -37,6 +39,43 @@ async fn the_preview_names_the_losses_that_the_audit_later_shows() {
     wait_for_version(&cluster, 2).await;
     let report = run_duet(directory, "audit deployment.json").await;
     assert_eq!(list_losses(&preview, "  in version "), list_losses(&report, "abandoned in version "));
+}
+
+#[tokio::test]
+async fn backups_that_lack_only_an_agreed_change_keep_the_uploads_of_the_open_round() {
+    let (directory, cluster) = start_cluster(|options| options.parameters.min_round_size = 2).await;
+    let (directory, phones) = (directory.path(), open_phones(directory.path()));
+    let coordinators = list_nodes(&cluster, &PARTIES, NodeRole::Coordinator);
+    phones.upload().await.unwrap();
+    kill_nodes(&cluster, &coordinators);
+    back_up_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+    for party in PARTIES {
+        wait_for_status(&cluster, party, "the ledger is current", |status| status.is_synchronized).await;
+    }
+    for party in ["leader", "helper"] {
+        run_duet(directory, &format!("parameters --max-round-size 150 --config {party}/duet.toml")).await;
+    }
+    for worker in list_nodes(&cluster, &PARTIES, NodeRole::Worker) {
+        let is_recorded = async || read_record(worker).acked_blocks.get_agreement().is_some();
+        wait_until("the worker records the agreement", is_recorded).await;
+    }
+    kill_nodes(&cluster, &coordinators);
+    restore_nodes(&coordinators, "old");
+    start_nodes(&cluster, &coordinators);
+
+    wait_for_output(directory, "status", "a worker has recorded an agreed change").await;
+    let preview = abandon_at_both(directory, "and with them an agreed change or catalog update.").await;
+    assert!(
+        matches!(list_losses(&preview, "  in version ")[..], [loss] if loss.starts_with("1: the blocks")),
+        "{preview}"
+    );
+    phones.upload().await.unwrap();
+    assert_eq!(phones.count_updates(Version(1)).await, 2);
+    wait_for_version(&cluster, 1).await;
+    let report = run_duet(directory, "audit deployment.json").await;
+    let losses = list_losses(&report, "abandoned in version ");
+    assert!(matches!(losses[..], [loss] if loss.starts_with("1: the blocks after block")), "{report}");
 }
 
 #[tokio::test]
