@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Exact totals
 
 - [Narrow, verified totals and evaluation on arrival](verified-totals.md)
+- [Predicting a segment's round](round-prediction.md)
 - [Narrow evaluation](narrow-evaluation.md)
 - [Rows of 4 bits](four-bit-rows.md)
 - [Dividing a further pass](further-passes.md)

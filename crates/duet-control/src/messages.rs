@@ -68,8 +68,6 @@ pub struct WorkerLoad {
     pub free_disk_mib: u32,
     /// The recent rate of evaluation while busy, or 0 before the first batch.
     pub uploads_per_second: u32,
-    /// Leader: the uploads that both operators are storing and evaluating for this worker.
-    pub storing_upload_count: u32,
     /// Leader: see [`Pacer::get_refusal_delay`](crate::Pacer::get_refusal_delay).
     pub refusal_delay_ms: u32,
     /// The share of the worker's cores that it could not have used in addition in the last second.
@@ -217,8 +215,6 @@ pub struct RoundStatus {
     pub library_phase: duet_model::LibraryPhase,
     /// See [`Chain::awaits_app_rule`](duet_ledger::Chain::awaits_app_rule).
     pub awaits_app_rule: bool,
-    /// Leader: the round into which new uploads are evaluated on arrival, if their round can be predicted.
-    pub arrival_round: Option<Round>,
     /// Every earlier round is sealed and has all its batches assigned, so what a worker was not assigned is unlisted.
     pub first_unassigned_round: Round,
     /// The first version that is not published, or whose publication can still be voided.

@@ -13,8 +13,8 @@ use crate::{RangeId, ShardBuild, WorkerId};
 /// A change in a worker's accumulators or builds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AggregationEvent {
-    /// The worker has this many keys of a new segment in memory, and asks for the segment's batches in its range.
-    Claimed(SegmentId, u32),
+    /// The worker has the keys of a new segment in memory, and asks for the segment's batches in its range.
+    Claimed(SegmentId),
     /// The batch with this index is in the worker's accumulator.
     Evaluated(Round, u32),
     /// The worker could not obtain the batch with this index, and has dropped the assignment.

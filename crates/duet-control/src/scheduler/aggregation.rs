@@ -96,8 +96,8 @@ impl Aggregation {
             _ => {}
         }
         match event {
-            AggregationEvent::Claimed(segment, upload_count) => {
-                self.claims.insert_claim(now, (worker, membership.workers[&worker].range), segment, upload_count)
+            AggregationEvent::Claimed(segment) => {
+                self.claims.insert_claim(now, (worker, membership.workers[&worker].range), segment)
             }
             AggregationEvent::Evaluated(round, index) => {
                 self.evaluation.end_assignment(now, worker, (round, index), true, membership);

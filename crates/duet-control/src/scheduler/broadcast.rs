@@ -48,8 +48,6 @@ impl Scheduler {
             }
             None => None,
         };
-        let storing_count =
-            self.membership.list_active().map(|worker| u64::from(worker.load.storing_upload_count)).sum();
         let workers = self.membership.workers.values().map(|worker| (worker.state, worker.is_draining, &worker.load));
         // A new primary's directory is empty until the registration is complete.
         let shortage = WorkerShortage::find_among(workers, self.policy.copy_count)
@@ -64,7 +62,6 @@ impl Scheduler {
             full_check_version: chain.get_full_check_version(),
             library_phase: chain.get_library_phase(),
             awaits_app_rule: chain.awaits_app_rule(),
-            arrival_round: self.aggregation.claims.predict_round(chain, self.policy.round_size, storing_count),
             first_unassigned_round: self.aggregation.evaluation.find_first_unassigned_round(chain),
             next_version: conditions.get_next_version(chain),
             serving_version: self.get_loaded_version().min(conditions.peer_loaded_version),

@@ -92,7 +92,7 @@ fn a_worker_that_is_late_in_two_consecutive_rounds_is_cordoned() {
     let id = harness.workers[&0].session.worker;
     for (round, expected) in [(Round(0), None), (Round(1), Some(Fault::MissedLeases))] {
         let segment = harness.pair.get_chain().get_batches()[&round][0].segment;
-        harness.report_event(0, AggregationEvent::Claimed(segment, 32));
+        harness.report_event(0, AggregationEvent::Claimed(segment));
         assert_eq!(list_discards(&harness.run_for(PUBLICATION_TIMEOUT_MS)), [0]);
         assert_eq!(harness.scheduler.get_directory().get_member(id).unwrap().state.get_fault(), expected);
         harness.pair.publish_version();
@@ -108,7 +108,7 @@ fn a_worker_is_not_late_again_if_the_repetition_took_as_long() {
     let cases = [(0, SETTLING_MS, vec![]), (1, 200, vec![]), (2, 200, vec![]), (0, 4000, vec![0]), (0, 4000, vec![])];
     for (round, (claimant, duration_ms, expected_discards)) in (0..).map(Round).zip(cases) {
         let segment = harness.pair.get_chain().get_batches()[&round][0].segment;
-        harness.report_event(claimant, AggregationEvent::Claimed(segment, 32));
+        harness.report_event(claimant, AggregationEvent::Claimed(segment));
         let commands = harness.run_for(duration_ms);
         assert_eq!(list_discards(&commands), expected_discards, "round {round}");
         let repeater = list_assignments(&commands).into_iter().map(|(number, _)| number).find(|n| *n != claimant);

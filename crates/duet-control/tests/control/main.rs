@@ -27,5 +27,6 @@ mod range_evaluation;
 mod ranges;
 mod repair;
 mod roles;
+mod round_prediction;
 mod scheduler;
 mod states;

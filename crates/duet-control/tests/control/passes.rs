@@ -8,10 +8,9 @@ use duet_control::aggregation::{
 };
 use duet_control::{RangeId, ShardBuild, WorkerCommand};
 use duet_dpf::Width;
-use duet_ledger::SegmentId;
 use duet_protocol::{Round, Version};
 
-use crate::fixture::{create_digest, create_upload};
+use crate::fixture::create_digest;
 use crate::scheduler::{Commands, Harness, SETTLING_MS, STEP_MS, create_registration, list_assignments, list_builds};
 
 /// Returns a harness whose sealed round is in the accumulator of worker 0, and whose two shards are being built.
@@ -52,28 +51,10 @@ fn a_claimed_batch_goes_to_its_claimant_at_once_however_long_its_queue() {
     harness.add_holder(0, &[]);
     harness.add_worker(1, create_registration(1));
     for batch in harness.pair.get_chain().get_batches()[&Round(0)].clone() {
-        harness.report_event(1, AggregationEvent::Claimed(batch.segment, 32));
+        harness.report_event(1, AggregationEvent::Claimed(batch.segment));
     }
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), Vec::from_iter((0..6).map(|index| (1, index))));
     assert_eq!(harness.scheduler.get_status().unwrap().first_unassigned_round, Round(1));
-}
-
-#[test]
-fn evaluation_on_arrival_stops_for_the_rest_of_a_round_that_is_nearly_full() {
-    let mut harness = Harness::new(1);
-    harness.add_holder(0, &[0]);
-    let get_arrival_round = |harness: &mut Harness, duration_ms| {
-        harness.run_for(duration_ms);
-        harness.scheduler.get_status().unwrap().arrival_round
-    };
-    assert_eq!(get_arrival_round(&mut harness, SETTLING_MS), Some(Round(1)));
-    harness.pair.submit_uploads(&Vec::from_iter((100..120).map(|number| create_upload(number, 0))));
-    let segment = |number| SegmentId { epoch: 0, hash: create_digest(number) };
-    harness.report_event(0, AggregationEvent::Claimed(segment(1), 7));
-    assert_eq!(get_arrival_round(&mut harness, STEP_MS), Some(Round(1)));
-    harness.report_event(0, AggregationEvent::Claimed(segment(2), 1));
-    assert_eq!(get_arrival_round(&mut harness, STEP_MS), None);
-    assert_eq!(get_arrival_round(&mut harness, 20_000), None, "the claims have expired");
 }
 
 #[test]

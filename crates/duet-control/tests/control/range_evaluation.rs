@@ -92,9 +92,7 @@ fn a_batch_goes_to_the_claimant_of_each_range() {
     let mut harness = create_harness();
     (0..4).for_each(|number| _ = add_worker(&mut harness, number, RANGES[number as usize / 2], &[]));
     for batch in harness.pair.get_chain().get_batches()[&Round(0)].clone() {
-        [1, 2]
-            .into_iter()
-            .for_each(|number| harness.report_event(number, AggregationEvent::Claimed(batch.segment, 32)));
+        [1, 2].into_iter().for_each(|number| harness.report_event(number, AggregationEvent::Claimed(batch.segment)));
     }
     assert_eq!(list_assignments(&harness.run_for(SETTLING_MS)), [(1, 0), (1, 1), (2, 0), (2, 1)]);
 }

@@ -454,19 +454,6 @@ fn the_status_names_the_refusal_and_the_version_that_both_operators_have_loaded(
 }
 
 #[test]
-fn evaluation_on_arrival_stops_before_a_round_of_the_maximum_size_is_full() {
-    let mut harness = Harness::new(0);
-    harness.scheduler = Scheduler::new(Party::Leader, Policy::new(u32::MAX), MULTISET_KEY, Duration::ZERO);
-    let round_size = harness.pair.get_chain().clamp_round_size(u32::MAX);
-    for (storing_upload_count, expected) in [(round_size / 4, Some(Round(0))), (round_size * 3 / 4, None)] {
-        let load = WorkerLoad { storing_upload_count, ..WorkerLoad::default() };
-        harness.add_worker(0, Registration { load, ..create_registration(0) });
-        harness.run_for(STEP_MS);
-        assert_eq!(harness.scheduler.get_status().unwrap().arrival_round, expected);
-    }
-}
-
-#[test]
 fn weights_follow_the_evaluation_rate_within_bounds() {
     let mut harness = Harness::new(0);
     let rates = [1, 500, 1000, 1000, 1500, u32::MAX, 0];

@@ -45,9 +45,10 @@ define_methods! {
         -> RepeatedCheck, callers: [WORKER], bulk: true;
     /// Computes the terms of `range` for [`RepeatCheck`]. Any worker can, but one of that range has the tables at hand.
     Worker RepeatRangeCheck { upload: Payload, range: RangeId } -> Result<PartialCheck, Failure>, callers: [WORKER], bulk: true;
-    /// Leader: returns for each upload whether it may be checked. It first ends the permits of `unchecked_uploads`.
+    /// Leader: returns for each upload whether it may be checked, and the round into which to evaluate them on arrival. It
+    /// first ends the permits of `unchecked_uploads`.
     Primary ScreenUploads { uploads: Vec<ScreenedUpload>, unchecked_uploads: Vec<ScreenedUpload> }
-        -> Vec<Screening>, callers: [WORKER];
+        -> (Vec<Screening>, Option<Round>), callers: [WORKER];
     /// Leader: enters a stored segment in the ledger. A failure means that this call will never be committed.
     Primary Submit { submission: Submission } -> Result<SubmissionResult, Failure>, callers: [WORKER];
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use duet_control::Screening;
 use duet_ledger::{Chain, UploadStatus};
-use duet_protocol::Version;
+use duet_protocol::{Round, Version};
 
 use super::term::PrimaryState;
 use crate::api::{GetLastListing, GetUploadStatus, Listing, ScreenUploads};
@@ -22,11 +22,22 @@ impl PrimaryState {
     }
 
     /// The block that takes an upload applies the limits again, so this needs no confirmation by a quorum.
-    pub(super) async fn handle_screen_uploads(self: Arc<Self>, request: ScreenUploads) -> Result<Vec<Screening>> {
+    pub(super) async fn handle_screen_uploads(
+        self: Arc<Self>,
+        request: ScreenUploads,
+    ) -> Result<(Vec<Screening>, Option<Round>)> {
+        let mut predictor = self.round_predictor.lock();
         Ok(self.coordinator.replica.read(|state| {
             let (mut limiter, chain) = (state.device_limiter.lock(), state.ledger.get_chain());
             request.unchecked_uploads.iter().for_each(|upload| limiter.cancel_check(upload));
-            request.uploads.iter().map(|upload| limiter.screen_upload(chain, upload)).collect()
+            let screenings = Vec::from_iter(request.uploads.iter().map(|upload| limiter.screen_upload(chain, upload)));
+            let new_uploads =
+                request.uploads.iter().zip(&screenings).filter(|(_, screening)| **screening == Screening::Check);
+            let new_uploads = Vec::from_iter(new_uploads.map(|(upload, _)| *upload));
+            (
+                screenings,
+                predictor.predict_round(self.get_time(), chain, self.coordinator.policy.round_size, &new_uploads),
+            )
         }))
     }
 

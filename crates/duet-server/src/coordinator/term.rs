@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::{Cosigner, KeyWindow};
+use duet_control::{Cosigner, KeyWindow, RoundPredictor};
 use duet_ledger::{Change, Command, ProposalGuard, TermId};
 use duet_protocol::{Party, SealingKey, Signed};
 use parking_lot::Mutex;
@@ -41,6 +41,7 @@ pub(super) struct PrimaryState {
     pub(super) later_model: LaterModel,
     pub(super) throughput: Mutex<Throughput>,
     pub(super) sealing_keys: SealingKeyManager,
+    pub(super) round_predictor: Mutex<RoundPredictor>,
     /// Whether the coordinators' copies of the approval have been read.
     pub(super) is_approval_known: AtomicBool,
     /// Whether an administrator has confirmed two ledgers that are restored or empty.
@@ -64,6 +65,7 @@ impl PrimaryState {
             later_model: LaterModel::default(),
             throughput: Mutex::default(),
             sealing_keys: SealingKeyManager::new(coordinator.clone()),
+            round_predictor: Mutex::default(),
             is_approval_known: AtomicBool::new(false),
             is_ledger_confirmed: AtomicBool::new(false),
             coordinator,

@@ -334,7 +334,6 @@ impl PrimarySession {
             is_out_of_space: self.storage.store.is_out_of_space(),
             free_disk_mib: (self.storage.store.get_free_bytes() >> 20).try_into().unwrap_or(u32::MAX),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
-            storing_upload_count: self.admission.upload_window.get_status().in_flight_count as u32,
             refusal_delay_ms: self.pacer.get_refusal_delay().as_millis() as u32,
             utilization_percent: (self.utilization_meter)(),
             loaded_version: self.get_loaded_version(),

@@ -93,8 +93,8 @@ impl StubWorker {
         self.events.push(Event::Stored(blob), !matches!(blob, BlobId::Segment(_)));
     }
 
-    pub(super) fn claim_segment(&self, segment: SegmentId, upload_count: u32) {
-        self.events.push(Event::Aggregation(AggregationEvent::Claimed(segment, upload_count)), false);
+    pub(super) fn claim_segment(&self, segment: SegmentId) {
+        self.events.push(Event::Aggregation(AggregationEvent::Claimed(segment)), false);
     }
 
     async fn run_session(&self, session: Session, replica: &Self, audit: &Audit) -> Result<Infallible> {

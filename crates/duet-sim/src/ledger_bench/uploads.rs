@@ -98,7 +98,7 @@ impl Uploader {
         for workers in [&self.leader_workers, &self.helper_workers] {
             let holders: Vec<_> = workers.sample(&mut rand::rng(), COPY_COUNT).collect();
             holders.iter().for_each(|worker| worker.store_blob(BlobId::Segment(segment)));
-            holders[0].claim_segment(segment, ids.len() as u32);
+            holders[0].claim_segment(segment);
         }
         let share = CheckShare::default();
         let check = |&id: &UploadId| {

@@ -6,7 +6,7 @@
 use duet_control::{ScreenedUpload, Screening, TIMING};
 use duet_ledger::Decline;
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{DeviceId, Request};
+use duet_protocol::{DeviceId, Request, Round};
 
 use super::Ingest;
 use super::ack::create_decline_failure;
@@ -16,15 +16,16 @@ use crate::worker::batching::Job;
 use crate::worker::keyring::OpenedUpload;
 
 impl Ingest {
-    /// Returns those of `jobs` and of their `uploads` that may be checked, and responds to the other jobs.
+    /// Returns those of `jobs` and of their `uploads` that may be checked, with their predicted round, and responds to the
+    /// other jobs.
     pub(super) async fn screen_uploads(
         &self,
         jobs: Vec<Job>,
         uploads: Vec<OpenedUpload>,
-    ) -> (Vec<Job>, Vec<OpenedUpload>) {
-        let screenings = self.request_screenings(&uploads).await;
+    ) -> ((Vec<Job>, Vec<OpenedUpload>), Option<Round>) {
+        let result = self.request_screenings(&uploads).await;
         let select_job = |(index, (job, upload)): (usize, (Job, OpenedUpload))| {
-            match screenings.as_ref().map(|screenings| screenings[index]) {
+            match result.as_ref().map(|(screenings, _)| screenings[index]) {
                 // The retry of a listed upload is stored again, because only that shows that no outage is in progress.
                 Ok(Screening::Check | Screening::Listed) => return Some((job, upload)),
                 Ok(Screening::DeviceLimit) => {
@@ -35,7 +36,8 @@ impl Ingest {
             }
             None
         };
-        jobs.into_iter().zip(uploads).enumerate().filter_map(select_job).unzip()
+        let selected = jobs.into_iter().zip(uploads).enumerate().filter_map(select_job).unzip();
+        (selected, result.ok().and_then(|(_, round)| round))
     }
 
     /// Ends the permit of `job`, which the helper has not checked. If the call fails, the permit ends with its epochs.
@@ -44,14 +46,14 @@ impl Ingest {
         let _ = self.uplink.call(ScreenUploads { uploads: Vec::new(), unchecked_uploads }, TIMING.report_timeout).await;
     }
 
-    /// Returns one element for each of `uploads`.
-    async fn request_screenings(&self, uploads: &[OpenedUpload]) -> Result<Vec<Screening>, Failure> {
+    /// Returns one screening for each of `uploads`, and their predicted round.
+    async fn request_screenings(&self, uploads: &[OpenedUpload]) -> Result<(Vec<Screening>, Option<Round>), Failure> {
         if uploads.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), None));
         }
         let screened = uploads.iter().map(|upload| describe_upload(&upload.request, upload.device)).collect();
         let request = ScreenUploads { uploads: screened, unchecked_uploads: Vec::new() };
-        let screenings = tokio::select! {
+        let (screenings, round) = tokio::select! {
             result = self.uplink.call_with_retry(request, TIMING.submit_timeout) => {
                 result.map_err(|error| Failure::from_outage("the ledger is unreachable", error))?
             }
@@ -61,7 +63,7 @@ impl Ingest {
             let detail = format!("the primary screened {} uploads, expected {}", screenings.len(), uploads.len());
             return Err(Failure::new(ErrorCode::Unavailable, detail));
         }
-        Ok(screenings)
+        Ok((screenings, round))
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use duet_control::{CheckOutcome, TIMING, WorkerId, WorkerShortage};
 use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{OutcomeQuery, Request, Version};
+use duet_protocol::{OutcomeQuery, Request, Round, Version};
 use duet_transport::{RpcError, Side};
 use tokio::time::Instant;
 
@@ -119,12 +119,13 @@ impl Ingest {
         let requests = jobs.iter().map(|job| Ok((job.request.clone(), job.token.clone()))).collect();
         let opened = self.open_uploads(requests).await;
         let (jobs, opened) = respond_to_failures(jobs, opened);
-        let (jobs, opened) = self.metrics.time_stage("upload_screening", self.screen_uploads(jobs, opened)).await;
+        let ((jobs, opened), round) =
+            self.metrics.time_stage("upload_screening", self.screen_uploads(jobs, opened)).await;
         if jobs.is_empty() {
             return;
         }
         let stored = tokio::select! {
-            result = self.store_segment(epoch, &jobs, opened) => result,
+            result = self.store_segment(epoch, round, &jobs, opened) => result,
             refusal = self.view.wait_for_outage() => Err(refusal),
         };
         let (result, outcomes) = match stored {
@@ -160,10 +161,11 @@ impl Ingest {
         futures::future::join_all(responses.collect::<Vec<_>>()).await;
     }
 
-    /// Has both operators store, check and evaluate the uploads at the same time.
+    /// Has both operators store, check and evaluate the uploads into `round` at the same time.
     async fn store_segment(
         self: &Arc<Self>,
         epoch: u64,
+        round: Option<Round>,
         jobs: &[Job],
         uploads: Vec<OpenedUpload>,
     ) -> Result<StoredSegment, Failure> {
@@ -175,10 +177,8 @@ impl Ingest {
         if helpers.is_empty() && !self.network.list_neighbors(Side::Peer, |_| true).is_empty() {
             return Err(create_disk_full_failure());
         }
-        let status = self.view.get_status()?;
         let requests: Vec<Request> = jobs.iter().map(|job| job.request.clone()).collect();
         let base_versions: Vec<_> = requests.iter().map(|request| request.get_header().version).collect();
-        let round = status.arrival_round;
         let segment = self.compute.run(Priority::Check, move || Segment::new(epoch, &requests)).await;
         let tokens = jobs.iter().map(|job| job.token.get_helper_token()).collect();
         let fingerprints = self.list_fingerprints(&base_versions).await?;

@@ -135,7 +135,7 @@ impl FirstPass {
         if range != self.view.get_range() {
             return;
         }
-        self.push_event(AggregationEvent::Claimed(segment, keys.get_mask().count_ones()), false);
+        self.push_event(AggregationEvent::Claimed(segment), false);
         self.lock_state().claimed_keys.insert(segment, (Instant::now() + CLAIM_LIFETIME, keys));
     }
 
