@@ -78,3 +78,18 @@ Egress with full keys stays at 274 KB. Nothing in it is redundant but about 3 KB
 0.5.0 had published 8% fewer updates a CPU-second than 0.4.0 over a whole short run. One profile of each in the steady state, with 2 such workers for each operator and Gaussian values of deviation 1, did not show that:
 the workers took 7.2 ms for an update against 7.6 ms in 0.4.0. Nor did one whole run of each with deviation 7, in which the servers took 11.1 ms against 12.5. Both pairs ran on ext4 on a busy Zen 5, and
 the earlier runs on tmpfs with AVX2, so the cause of the 8% is not known.
+
+## With every row checked
+
+This is one profile of a release build at `004d95eb` on a busy Zen 5, under the ranking rule with full keys: 200,000 rows, 3 rounds of 1,500, and 2 workers of two threads in each operator, on tmpfs.
+
+| Threads | ms an update | Largest parts, in ms |
+|---|---|---|
+| Evaluation | 20.8 | Kernels 19.9 |
+| I/O | 4.9 | Operating system 2.2, copies 0.4, AES-GCM 0.3, BLAKE3 0.25 |
+| Publication and index | 2.2 | These follow the rounds, and not the updates. |
+| Opening and decoding | 1.5 | X25519 and Ed25519 0.7, BLAKE3 0.15, the code's parity 0.2 |
+| Scans | 1.1 | |
+
+No function outside the kernels reaches 1.5% of the total, so none was changed. Partly filled vectors cost 1 to 2% of the keys, and no key was evaluated twice by a hedged call.
+The one large waste was that 21 to 24% of the keys had two passes, which [predicting their round](round-prediction.md) removes.

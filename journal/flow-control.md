@@ -54,6 +54,24 @@ Most of these were found with a queueing model in virtual time, which is now the
 - **Scaling the requests in progress** instead of the limit gave one of four workers 7% of an equal share. Batches fill a small limit less evenly. It now gets over 50%.
 - **The whole square root** gave a narrow link a p99 of 5.5 s in the model, against 3.1 s with half.
 
+## With every row checked
+
+On the reference fleet a pass of 28 keys then took 0.75 s on four threads, against a target of 1.25 s. Each evaluating worker had only two segments in flight, and those also wait for the other operator.
+In one run the leader's evaluating workers were 2 to 46% idle and the helper's 2 to 18%, all of it for lack of input. No call was hedged needlessly, and passes used all threads.
+
+A queueing model of that fleet, with 7 serving and 26 evaluating workers of the measured speeds, gave these shares of the evaluating workers' capacity. The fleet was not part of this comparison.
+
+| Target, s | Segment | 95 ms of a core for each key | 60 ms |
+|---|---|---|---|
+| 1.25 | 32 | 0.88 | 0.96 |
+| **1.75** | **32** | **0.97** | **0.96** |
+| 2.5 | 32 | 0.98 | 0.96 |
+| 1.25 | 16 | 0.97 | 0.96 |
+| 1.75 | 20 | 0.96 | 0.94 |
+
+So a checked row counts three times in the target, up to 3 s. Segments of 16 would do as well in the model, which omits their further calls and syncs. A segment now has 16 or 32 uploads, because two of 20 cannot share a pass.
+Asking five neighbors instead of three changed nothing.
+
 ## Limits
 
 [pace-of-answers.md](pace-of-answers.md) continues the first two.

@@ -59,4 +59,5 @@ The choice costs the servers nothing that three alternating runs on an idle Zen 
 | `update_all_checked_ns_per_row` | 41.3, 38.8, 42.8 | 40.1, 39.8, 39.9 |
 | `fetch_ns_per_row` | 2.79, 2.71, 2.77 | 2.80, 2.80, 2.84 |
 
-Later fixes brought it to 50.7 MB. With 2 units for `duet` and `duet-server`, and 1 for six more crates outside the kernels, it has 47.8 MB. The effect on the servers' CPU time was not measured.
+Later fixes brought it to 50.7 MB. With 2 units for `duet` and `duet-server`, and 1 for six more crates outside the kernels, it has 47.8 MB. Under an app-supplied rule at 200,000 rows, its servers took 14.5, 13.8, 13.2 and 13.2 ms
+for an update, and those of 0.5.0 took 14.9, 14.1, 13.1 and 13.8, in alternating runs on a busy Zen 5.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use duet_control::{CheckOutcome, TIMING, WorkerId, WorkerShortage};
 use duet_ledger::{CheckedUpload, SegmentId, Submission, SubmissionResult, Verdict};
 use duet_protocol::http::ErrorCode;
-use duet_protocol::{OutcomeQuery, Request, Round, Version};
+use duet_protocol::{OutcomeQuery, Parameters, Request, Round, Version};
 use duet_transport::{RpcError, Side};
 use tokio::time::Instant;
 
@@ -27,6 +27,10 @@ use crate::{Failure, Segment};
 const SEGMENT_ROWS_PER_CORE: usize = 32_000_000;
 /// A smaller segment wastes calls and syncs, and a larger one takes too long to send.
 const SEGMENT_UPLOADS: (usize, usize) = (16, 32);
+/// A pass that checks every row takes about this many times as long as one that does not.
+const FULL_CHECK_COST_FACTOR: u32 = 3;
+/// That factor raises a thread's rows to at most this many, so that the target latency stays well below a call's timeout.
+const MAX_WEIGHTED_ROWS: u32 = 4_000_000;
 /// The helper answers at once, unless it has a failed check confirmed.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -100,9 +104,10 @@ impl Ingest {
         loop {
             // The ranges evaluate a segment at the same time.
             let thread_count = self.compute.get_thread_count() as u32 * u32::from(self.view.get_range().count);
-            let rows_per_thread = row_count.div_ceil(thread_count);
-            let upload_count =
-                (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1);
+            let changes = self.view.get_status().ok().map(|status| status.parameters);
+            let parameters = self.identity.deployment.get_parameters().apply_changes(changes);
+            let rows_per_thread = weight_rows(row_count.div_ceil(thread_count), &parameters);
+            let upload_count = choose_segment_size(rows_per_thread);
             // The screening and the submission each wait for half a batch interval at a gateway.
             window.set_target(rows_per_thread, self.view.get_batch_interval());
             let get_linger = || self.view.get_batch_interval().max(window.get_saturated_linger(upload_count));
@@ -283,5 +288,43 @@ impl Ingest {
         } else {
             refusal
         })
+    }
+}
+
+/// Returns the number of unchecked rows that take as long to evaluate as `row_count` rows under `parameters`.
+fn weight_rows(row_count: u32, parameters: &Parameters) -> u32 {
+    if parameters.get_range_limits().is_some() && parameters.is_every_row_checked() {
+        row_count.saturating_mul(FULL_CHECK_COST_FACTOR).min(MAX_WEIGHTED_ROWS).max(row_count)
+    } else {
+        row_count
+    }
+}
+
+/// Returns a number of uploads that fills the kernel's vectors, and of which a pass takes a whole multiple.
+fn choose_segment_size(rows_per_thread: u32) -> usize {
+    (SEGMENT_ROWS_PER_CORE / rows_per_thread as usize).next_power_of_two().clamp(SEGMENT_UPLOADS.0, SEGMENT_UPLOADS.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use duet_model::Rule;
+
+    use super::*;
+
+    #[test]
+    fn only_a_check_of_every_row_weights_the_rows_and_up_to_a_limit() {
+        let mut parameters = Parameters::new(2_000_000, 1, 100);
+        let list_weights =
+            |parameters: &Parameters| [500_000, 2_000_000, 8_000_000].map(|count| weight_rows(count, parameters));
+        assert_eq!(list_weights(&parameters), [1_500_000, 4_000_000, 8_000_000]);
+        parameters.options.checks_every_row = Some(false);
+        assert_eq!(list_weights(&parameters), [500_000, 2_000_000, 8_000_000]);
+        (parameters.options.checks_every_row, parameters.learning.rule) = (None, Rule::AppSupplied);
+        assert_eq!(list_weights(&parameters), [500_000, 2_000_000, 8_000_000]);
+    }
+
+    #[test]
+    fn a_segment_is_a_whole_pass_or_half_of_one() {
+        assert_eq!([1, 1_500_000, 2_000_000, u32::MAX].map(choose_segment_size), [32, 32, 16, 16]);
     }
 }
