@@ -56,7 +56,7 @@ Smaller chunks were meant to occupy all threads in a pass of a few thousand rows
 A pass over the whole catalog at 32 bits takes 280 bytes a row, which the minimum of 500 did not cover. Raising the minimum would have stopped existing workers. A pass now has at most a sixteenth of the rows
 while any worker lacks the memory for wide rows. Each slice opens every upload again, so larger workers use none. The totals that an owner keeps while it waits for a pass are still outside that budget. They are up to 144 bytes a row, divided by the number of workers.
 
-The two operators can choose different slices, and then each waits for the other's totals. So a finished slice makes room after 15 s, whether or not its shards are built. Its totals stay at their owners.
+The two operators can choose different slices, and then each waits for the other's totals. So a finished slice makes room whether or not its shards are built, and its totals stay at their owners. In 0.5.0 that took 15 s. It now happens [once they have computed them](bugs/slices-waited-for-timeouts.md).
 
 ## The rest of a publication
 

@@ -23,6 +23,8 @@ pub enum AggregationEvent {
     AccumulatorLost(Round),
     /// The worker waits for a total that no pass of the current plan yields.
     TotalRequested(TotalQuery),
+    /// The worker holds this operator's total of the shard with this index in a further pass, and no longer needs its parts.
+    TotalComputed(Round, u32, PassKind),
     /// The worker holds the part in an accumulator with this digest or, with `None`, has failed to evaluate it or lost it.
     PartEnded(PartId, Option<Digest>),
     /// The worker has computed these blobs. It repeats its latest version's builds after each registration.
@@ -48,6 +50,7 @@ impl AggregationEvent {
             | Self::SubtractionEnded(round) => Some(*round),
             Self::Claimed(..)
             | Self::TotalRequested(_)
+            | Self::TotalComputed(..)
             | Self::PartEnded(..)
             | Self::Built(..)
             | Self::PassesContradicted
@@ -145,6 +148,11 @@ impl FurtherPass {
     /// Returns the number of rows in all shards.
     pub fn count_rows(&self) -> usize {
         self.shards.values().map(RowWidths::count_rows).sum()
+    }
+
+    /// Returns whether this is a pass of `kind` with rows of the shard `shard_index`.
+    pub fn has_shard(&self, shard_index: u32, kind: PassKind) -> bool {
+        self.kind == kind && self.shards.contains_key(&shard_index)
     }
 
     /// Returns whether this pass yields the total that `query` asks for.

@@ -111,10 +111,13 @@ impl Aggregation {
             AggregationEvent::SubtractionPending(round) => self.evaluation.set_subtracting(worker, round, true),
             AggregationEvent::SubtractionEnded(round) => self.evaluation.set_subtracting(worker, round, false),
             AggregationEvent::TotalRequested(query) => {
-                self.passes.handle_request(now, query);
+                self.passes.handle_request(now, worker, query);
                 if self.passes.has_requests() {
                     self.build.reject_corrections();
                 }
+            }
+            AggregationEvent::TotalComputed(round, shard_index, kind) => {
+                self.passes.handle_total(worker, round, shard_index, kind);
             }
             AggregationEvent::PartEnded(id, digest) => return self.passes.handle_result(now, worker, id, digest),
             AggregationEvent::PassesContradicted => {

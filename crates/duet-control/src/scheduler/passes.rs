@@ -2,7 +2,8 @@
 //!
 //! Workers ask for the totals that they or the other operator need. A pass reads every upload again however few rows it
 //! has, so the requests of all shards of a range are gathered into one. If its accumulators would exceed a worker's memory, the
-//! shards are instead taken in slices, one after another.
+//! shards are instead taken in slices. Each follows as soon as the totals of the last are computed. Workers keep those, so the two
+//! operators need not choose the same slices.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,8 +27,8 @@ const GATHER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before the first pass they wait as long as the round's sums had taken, up to this. A slow shard would otherwise cost
 /// every worker a second pass.
 const MAX_FIRST_GATHER_TIMEOUT: Duration = Duration::from_secs(10);
-/// A finished slice makes room for the next after this long, even if some of its shards have not got their totals. Two
-/// operators with different slices would otherwise wait for each other.
+/// A finished slice makes room for the next after this long, even if a worker has not computed a total that it has requested.
+/// The caller for which it did so may have failed.
 const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time between two attempts at one part, once one has failed or two have disagreed.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -37,6 +38,12 @@ pub(super) struct Passes {
     round: Round,
     shard_count: u32,
     requests: BTreeSet<TotalQuery>,
+    /// The workers that have requested a total of a shard in a kind of pass, and have not computed it yet.
+    readers: BTreeSet<(u32, PassKind, WorkerId)>,
+    /// Whether the requests have exceeded a budget, so that several passes are needed in any case.
+    is_sliced: bool,
+    /// The shards of the slices that have made room for others.
+    dropped_shards: BTreeSet<u32>,
     /// When a request or a build last arrived.
     progress_time: Duration,
     passes: Vec<PassWork>,
@@ -70,16 +77,32 @@ struct PartWork {
 
 impl Passes {
     pub(super) fn new(round: Round, shard_count: u32) -> Self {
-        Self { round, shard_count, requests: BTreeSet::new(), progress_time: Duration::ZERO, passes: Vec::new() }
+        Self {
+            round,
+            shard_count,
+            requests: BTreeSet::new(),
+            readers: BTreeSet::new(),
+            is_sliced: false,
+            dropped_shards: BTreeSet::new(),
+            progress_time: Duration::ZERO,
+            passes: Vec::new(),
+        }
     }
 
-    pub(super) fn handle_request(&mut self, now: Duration, query: TotalQuery) {
-        let is_new = query.round == self.round
-            && query.kind != PassKind::Predicted
-            && query.shard_index < self.shard_count
-            && !self.passes.iter().any(|work| work.pass.answers_query(&query));
-        if is_new && self.requests.insert(query) {
+    pub(super) fn handle_request(&mut self, now: Duration, worker: WorkerId, query: TotalQuery) {
+        if query.round != self.round || query.kind == PassKind::Predicted || query.shard_index >= self.shard_count {
+            return;
+        }
+        self.readers.insert((query.shard_index, query.kind, worker));
+        if !self.passes.iter().any(|work| work.pass.answers_query(&query)) && self.requests.insert(query) {
             self.progress_time = now;
+        }
+    }
+
+    /// Records that `worker` has computed the total of the shard `shard_index` in a pass of `kind`.
+    pub(super) fn handle_total(&mut self, worker: WorkerId, round: Round, shard_index: u32, kind: PassKind) {
+        if round == self.round {
+            self.readers.remove(&(shard_index, kind, worker));
         }
     }
 
@@ -116,18 +139,25 @@ impl Passes {
         wrong_workers.into_iter().chain(contradicts_itself.then_some(worker)).collect()
     }
 
-    /// Forgets the parts that `worker` holds or is evaluating.
+    /// Forgets the parts that `worker` holds, is evaluating or has yet to read.
     pub(super) fn remove_worker(&mut self, worker: WorkerId) {
+        self.readers.retain(|(_, _, reader)| *reader != worker);
         for part in self.passes.iter_mut().flat_map(|work| &mut work.parts) {
             part.running_workers.retain(|other| *other != worker);
             part.vote.remove_result(worker);
         }
     }
 
-    /// Returns the shards that wait for a pass to start or to end.
+    /// Returns the shards that wait for a pass to start or to end. While slices remain, that includes the shards of the earlier
+    /// ones, which the other operator may take last.
     pub(super) fn list_waiting_shards(&self) -> BTreeSet<u32> {
         let requested = self.requests.iter().map(|query| query.shard_index);
-        self.list_running_passes().flat_map(|pass| pass.shards.keys().copied()).chain(requested).collect()
+        let mut shards = BTreeSet::from_iter(self.list_running_passes().flat_map(list_shards).chain(requested));
+        if self.is_sliced && !shards.is_empty() {
+            shards.extend(self.passes.iter().flat_map(|work| list_shards(&work.pass)));
+            shards.extend(&self.dropped_shards);
+        }
+        shards
     }
 
     /// Returns the passes that have an undecided part.
@@ -142,6 +172,9 @@ impl Passes {
 
     /// Returns whether passes are due, given when the sums started and the shards that are not built yet.
     pub(super) fn are_passes_due(&self, now: Duration, start_time: Duration, unbuilt_shards: &BTreeSet<u32>) -> bool {
+        if self.is_sliced {
+            return self.has_requests() && self.list_running_passes().next().is_none();
+        }
         let max_timeout = if self.passes.is_empty() { MAX_FIRST_GATHER_TIMEOUT } else { GATHER_TIMEOUT };
         let timeout = self.progress_time.saturating_sub(start_time).clamp(GATHER_TIMEOUT, max_timeout);
         let requested = || self.requests.iter().map(|query| query.shard_index).collect();
@@ -160,15 +193,20 @@ impl Passes {
         if budgets.iter().all(fits) {
             return true;
         }
-        let requested_shards = BTreeSet::from_iter(self.requests.iter().map(|query| query.shard_index));
+        self.is_sliced = true;
         let is_used = |work: &PassWork| {
-            let is_awaited = |index| unbuilt_shards.contains(index) && !requested_shards.contains(index);
-            // A total that only the other operator awaits shows in no build.
-            let timeout = if work.pass.shards.keys().any(is_awaited) { SLICE_TIMEOUT } else { GATHER_TIMEOUT };
-            work.is_running() || now < work.result_time + timeout
+            let readers = self.readers.iter().filter(|(index, kind, _)| work.pass.has_shard(*index, *kind));
+            // The other operator may await the total of a shard that is built here.
+            let get_timeout = |(index, ..): &(u32, _, _)| {
+                if unbuilt_shards.contains(index) { SLICE_TIMEOUT } else { GATHER_TIMEOUT }
+            };
+            work.is_running() || readers.map(get_timeout).any(|timeout| now < work.result_time + timeout)
         };
         if !self.passes.iter().any(is_used) {
-            self.passes.clear();
+            for work in self.passes.drain(..) {
+                self.readers.retain(|(index, kind, _)| !work.pass.has_shard(*index, *kind));
+                self.dropped_shards.extend(list_shards(&work.pass));
+            }
         }
         self.passes.is_empty()
     }
@@ -289,6 +327,10 @@ impl Passes {
         let is_disputed = |part: &PartWork| part.vote.list_results().len() > 1 && part.vote.find_winner().is_none();
         self.passes.iter().flat_map(|work| &work.parts).any(is_disputed)
     }
+}
+
+fn list_shards(pass: &FurtherPass) -> impl Iterator<Item = u32> {
+    pass.shards.keys().copied()
 }
 
 impl PassWork {

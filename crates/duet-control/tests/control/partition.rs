@@ -92,7 +92,7 @@ fn serving_workers_share_a_further_pass_unless_a_worker_has_erred() {
     }
 }
 
-/// No shard is built, as when the other operator has begun with another slice.
+/// Worker 0 never reports the total that it has requested.
 #[test]
 fn workers_with_the_minimum_memory_hold_one_slice_of_a_further_pass_at_a_time() {
     for memory_rule in [None, Some(Rule::AppSupplied)] {
@@ -106,5 +106,25 @@ fn workers_with_the_minimum_memory_hold_one_slice_of_a_further_pass_at_a_time() 
         harness.report_event(0, AggregationEvent::PartEnded(list_parts(&commands)[&0].0, Some(create_digest(1))));
         assert!(list_announced_shards(&harness.run_for(10_000)).is_empty(), "its totals are still awaited");
         assert_eq!(list_announced_shards(&harness.run_for(6000)), [[1]]);
+    }
+}
+
+/// No shard is built, as when the other operator has begun with another slice.
+#[test]
+fn a_slice_starts_as_soon_as_every_requested_total_of_the_last_is_computed() {
+    let mut harness = start_builds(false, Some(Rule::AppSupplied), 1);
+    let commands = request_totals(&mut harness);
+    let widths = RowWidths::new(&[Some(Width::Bits32); 100]);
+    let query = TotalQuery { round: Round(0), shard_index: 0, kind: PassKind::Widened, widths };
+    harness.report_event(1, AggregationEvent::TotalRequested(query));
+    harness.report_event(0, AggregationEvent::PartEnded(list_parts(&commands)[&0].0, Some(create_digest(1))));
+    for (number, round, kind, expected) in [
+        (0, Round(0), PassKind::Widened, &[][..]),
+        (1, Round(1), PassKind::Widened, &[]),
+        (1, Round(0), PassKind::Replicated, &[]),
+        (1, Round(0), PassKind::Widened, &[[1]]),
+    ] {
+        harness.report_event(number, AggregationEvent::TotalComputed(round, 0, kind));
+        assert_eq!(list_announced_shards(&harness.run_for(STEP_MS)), expected);
     }
 }

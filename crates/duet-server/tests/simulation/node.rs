@@ -194,8 +194,11 @@ async fn run_worker(
     let info = WorkerInfo { address: id.get_address(), socket_address: None, url, zone: topology.get_zone(id) };
     let deployment = topology.deployment.clone();
     let parameters = deployment.get_parameters();
-    let memory_bytes = (topology.lacks_memory_for_wide_rows)
-        .then(|| duet_control::memory::compute_required_bytes(parameters, duet_model::Rule::AppSupplied, 1) - 1);
+    // No number of ranges would make room for wide rows.
+    let range_count = duet_control::memory::get_max_range_count(parameters);
+    let memory_bytes = (topology.lacks_memory_for_wide_rows).then(|| {
+        duet_control::memory::compute_required_bytes(parameters, duet_model::Rule::AppSupplied, range_count) - 1
+    });
     let (EmbeddedWorker { rpc_router, https_router, mut loops }, monitor) = EmbeddedWorker::start_embedded(
         (id.get_party(), deployment),
         info,

@@ -127,7 +127,14 @@ impl Totals {
         let cell = self.cache.lock().entry(query.clone()).or_default().cell.clone();
         // The task outlives its caller, so that the other caller and a retry find the result.
         let (totals, task_query) = (self.clone(), query.clone());
-        let task = async move { cell.get_or_try_init(|| totals.sum_sources(&task_query, &sources)).await.cloned() };
+        let task = async move {
+            let total = cell.get_or_try_init(|| totals.sum_sources(&task_query, &sources)).await?.clone();
+            let TotalQuery { round, shard_index, kind, .. } = task_query;
+            if kind != PassKind::Predicted {
+                totals.events.push(Event::Aggregation(AggregationEvent::TotalComputed(round, shard_index, kind)), true);
+            }
+            Ok(total)
+        };
         let was_running = self.plans.read_pass(&query, |pass| pass.is_running).unwrap_or(true);
         match tokio::spawn(task).await.context("the worker is stopping")? {
             // A pass may take longer than the calls that wait for it.
