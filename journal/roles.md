@@ -108,3 +108,22 @@ That ratio falls with the power 0.63 of the ratio of the two counts, so each adj
 | **Multiply the change by 1.5, rounded towards zero** | A change of one worker is as before. In a test with that power, 400 workers come within 10 of the best split in two adjustments. |
 
 A second cause showed at 30,000,000 rows. Loading the first tables took 14 s and counted as demand, and one range started its load with 6 of 10 workers serving where 2 were needed. A serving worker without a table is no longer sampled.
+
+## Measuring only a steady load
+
+Utilizations alone cannot tell a wrong split from [a load that has just changed](bugs/roles-followed-a-change-of-load.md). During the first 45 s of phones that train for that long, the evaluating workers are idle at any split.
+
+| Option | Result |
+|---|---|
+| Keep only the samples under load, and move at most an eighth of the workers at a time | Covers a stop of fast phones. A cold start of slow ones is under load throughout, and would move 12 of 33 workers in three steps. Its first half is built. |
+| Adjust nothing for two minutes after a change of load | Fast phones would wait as long for the correction of a wrong estimate. Not built. |
+| Divide each role's time by its keys | A serving worker at the leader also receives the uploads, so its time has two unknown terms. Not built. |
+| Use an interval only if the share of updates among its keys is the median of the last 17 | Failed in the test: with phones of 120 s, a cold start and an outage made up that median, and 26 served. |
+| **Use it only if that share is within 0.04 of the usual one** | The usual share starts at one half. Another replaces it after 10 consecutive intervals on one side of it. |
+
+The keys of repeated batches and of further passes count too, so the work after a fault moves no role. In a model of 33 workers with training times from 0 to 120 s, the split stays within 2 of the steady one
+through a cold start, an outage and a stop. No fleet has run it.
+
+**The first split** now counts a row as three times as expensive if every row is range-checked, which is an estimate from the kernels. At 2,000,000 rows, 7 of 33 workers then serve at either operator.
+That is the lowest share, a fifth. Scaling the measured splits of 0.5.0 gives about 6 at the leader and 3 at the helper. The share stays, because the 8 neighbors of fewer serving workers would miss some evaluating ones,
+and the helper evaluates no more than the leader.

@@ -49,8 +49,8 @@ pub use leadership::{
 };
 pub use ledger_record::LedgerRecord;
 pub use messages::{
-    Admission, BaseShard, EndpointState, Event, GrowthInputs, ModelLocations, Registration, RoundStatus, Session,
-    ShardBuild, Task, Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
+    Admission, BaseShard, EndpointState, Event, GrowthInputs, KeyRates, ModelLocations, Registration, RoundStatus,
+    Session, ShardBuild, Task, Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
 };
 pub use outcomes::{OutcomeReport, Outcomes};
 pub use pacing::Pacer;

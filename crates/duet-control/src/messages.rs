@@ -72,6 +72,9 @@ pub struct WorkerLoad {
     pub refusal_delay_ms: u32,
     /// The share of the worker's cores that it could not have used in addition in the last second.
     pub utilization_percent: u8,
+    /// The work behind `utilization_percent`.
+    #[serde(skip)]
+    pub key_rates: KeyRates,
     /// The newest version of which the worker has in memory what its role needs.
     pub loaded_version: Option<Version>,
     /// The duration of the last disk operation, or the age of the oldest one in progress if that is longer.
@@ -97,6 +100,15 @@ pub struct WorkerLoad {
     pub is_certificate_expired: bool,
     /// Whether a phone's first contact can reach the worker.
     pub endpoint_state: EndpointState,
+}
+
+/// The keys that a worker has evaluated in the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRates {
+    /// Those of fetches of rows.
+    pub fetch_keys_per_second: u32,
+    /// Those of uploads, in any pass.
+    pub update_keys_per_second: u32,
 }
 
 /// Where the `endpoints` of its operator lead, as far as one worker knows. A later variant is stronger evidence.

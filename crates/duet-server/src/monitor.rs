@@ -188,6 +188,8 @@ pub(crate) struct WorkerMetrics {
     stage_duration: Family<Labels<1>, Histogram>,
     concurrency_limit: Family<Labels<1>, Gauge>,
     batch_size: Family<Labels<1>, Histogram>,
+    /// The keys of fetches and of uploads in `batch_size`, which are not exported again.
+    key_counts: [AtomicU64; 2],
     pub(crate) evaluated_uploads: Counter,
     evaluated_rows: Family<Labels<2>, Counter>,
     failed_checks: Family<Labels<1>, Counter>,
@@ -246,6 +248,7 @@ impl WorkerMetrics {
                 "The keys in each pass over the model or an accumulator",
                 Family::new_with_constructor(create_size_histogram),
             ),
+            key_counts: Default::default(),
             evaluated_uploads: monitor.register_metric(
                 "evaluated_uploads",
                 "The uploads added to accumulators",
@@ -326,6 +329,17 @@ impl WorkerMetrics {
     pub(crate) fn record_batch(&self, kind: &str, key_count: usize) {
         tracing::trace!(pass_kind = %kind, key_count, "ran a pass");
         self.batch_size.get_or_create(&[("kind", kind.to_owned())]).observe(key_count as f64);
+        let [fetch_key_count, update_key_count] = &self.key_counts;
+        match kind {
+            "page_fetch" => {}
+            "fetch" => _ = fetch_key_count.fetch_add(key_count as u64, Ordering::Relaxed),
+            _ => _ = update_key_count.fetch_add(key_count as u64, Ordering::Relaxed),
+        }
+    }
+
+    /// Returns the keys of fetches of rows, and those of uploads, in all batches so far.
+    pub(crate) fn get_key_counts(&self) -> [u64; 2] {
+        self.key_counts.each_ref().map(|count| count.load(Ordering::Relaxed))
     }
 
     pub(crate) fn record_window(&self, kind: &str, limit: usize) {

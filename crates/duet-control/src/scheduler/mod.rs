@@ -28,6 +28,7 @@ mod roles;
 mod states;
 mod storage;
 mod timeline;
+mod utilization;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

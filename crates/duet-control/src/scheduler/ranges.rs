@@ -12,7 +12,8 @@ use duet_model::Rule;
 use duet_protocol::{Geometry, Parameters, Party};
 
 use super::membership::Worker;
-use super::roles::{MIN_ADJUSTED_UTILIZATION, RoleBalancer, UtilizationSampler, estimate_serving_share};
+use super::roles::{RoleBalancer, estimate_serving_share};
+use super::utilization::{MIN_ADJUSTED_UTILIZATION, Measurement, UtilizationSampler};
 use crate::memory::{MIB, MemoryRequirement, compute_required_bytes, find_min_range_count, get_max_range_count};
 use crate::{RangeId, WorkerId, WorkerRole};
 
@@ -102,10 +103,14 @@ impl RangeAssigner {
         let geometry = parameters.get_geometry();
         self.inputs = Some((geometry, parameters.learning.rule));
         let row_counts = Vec::from_iter(RangeId::list_all(count).map(|range| range.get_rows(geometry).len() as f64));
-        let utilizations = self.sampler.sample_utilizations(now, workers);
+        let (is_measured, utilizations) = match self.sampler.sample_workers(now, workers) {
+            Some(Measurement::Steady(utilizations)) => (true, utilizations),
+            Some(Measurement::Idle) => (true, BTreeMap::new()),
+            Some(Measurement::Transient) | None => (false, BTreeMap::new()),
+        };
         assign_new_workers(workers, &row_counts);
         while move_worker(workers, &row_counts, f64::MAX) {}
-        if may_balance && !utilizations.is_empty() {
+        if may_balance && is_measured {
             match measure_demands(workers, &utilizations, count) {
                 Some(demands) => move_worker(workers, &demands, MEASURED_IMBALANCE),
                 None => move_worker(workers, &row_counts, ESTIMATED_IMBALANCE),
@@ -113,7 +118,7 @@ impl RangeAssigner {
         }
         let min_worker_count = (policy.min_workers_for_roles.div_ceil(count.into()))
             .max(policy.min_workers_for_roles.min(MIN_RANGE_WORKERS_FOR_ROLES));
-        let initial_share = estimate_serving_share(party, geometry.row_count);
+        let initial_share = estimate_serving_share(party, parameters);
         for (range, balancer) in RangeId::list_all(count).zip(&mut self.balancers) {
             let members = workers.iter_mut().filter(|(_, worker)| worker.range == range);
             let mut members = members.map(|(id, worker)| (*id, worker)).collect();

@@ -4,19 +4,16 @@
 //! evaluates uploads. That cost does not fall as workers are added, and roles halve it. See `journal/roles.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use duet_protocol::Party;
+use duet_model::Rule;
+use duet_protocol::{Parameters, Party};
 
 use super::membership::Worker;
+use super::utilization::MIN_ADJUSTED_UTILIZATION;
 use crate::{Member, WorkerId, WorkerRole};
 
-/// Each adjustment uses the median utilizations of this long, which the burst of a publication does not move.
-pub(super) const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(15);
 /// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
 const MIN_ROLE_SHARE: f64 = 0.2;
-/// Below this utilization the fixed costs dominate, and say nothing about the balance under load.
-pub(super) const MIN_ADJUSTED_UTILIZATION: f64 = 0.5;
 /// A smaller difference between two utilizations is noise.
 const UTILIZATION_TOLERANCE: f64 = 0.04;
 /// Roles change only for this factor of throughput, because a worker that changes its role pays for both in that round.
@@ -28,6 +25,8 @@ const ADJUSTMENT_GAIN: f64 = 1.5;
 const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
 const WORKERS_PER_TOLERATED_CHANGE: usize = 16;
+/// The evaluation of a row with its range check, relative to one without. It is estimated from the kernels.
+const FULL_CHECK_COST_FACTOR: f64 = 3.0;
 
 /// The workers of one range.
 type RangeWorkers<'a> = BTreeMap<WorkerId, &'a mut Worker>;
@@ -38,19 +37,14 @@ pub(super) struct RoleBalancer {
     serving_share: Option<f64>,
 }
 
-/// Collects the workers' utilizations between two adjustments.
-#[derive(Default)]
-pub(super) struct UtilizationSampler {
-    adjustment_time: Duration,
-    /// Each worker's utilizations in percent since the last adjustment.
-    samples: BTreeMap<WorkerId, Vec<u8>>,
-}
-
 /// Returns the share of an operator's processor time that serving takes, as measured on one-core machines.
-pub(super) fn estimate_serving_share(party: Party, row_count: u32) -> f64 {
-    let million_rows = f64::from(row_count) / 1e6;
+pub(super) fn estimate_serving_share(party: Party, parameters: &Parameters) -> f64 {
+    let million_rows = f64::from(parameters.get_geometry().row_count) / 1e6;
+    let is_checked = parameters.is_every_row_checked() && parameters.learning.rule != Rule::AppSupplied;
+    let check_factor = if is_checked { FULL_CHECK_COST_FACTOR } else { 1.0 };
     let (serving_ms, evaluating_ms) = if party == Party::Leader { (8.0, 1.0) } else { (2.0, 3.0) };
-    let (serving_ms, evaluating_ms) = (serving_ms + 1.5 * million_rows, evaluating_ms + 6.5 * million_rows);
+    let (serving_ms, evaluating_ms) =
+        (serving_ms + 1.5 * million_rows, evaluating_ms + 6.5 * check_factor * million_rows);
     serving_ms / (serving_ms + evaluating_ms)
 }
 
@@ -88,36 +82,6 @@ impl RoleBalancer {
             fill_role(workers, role, WorkerRole::Combined, target);
             fill_role(workers, role, other_role, target - tolerance);
         }
-    }
-}
-
-impl UtilizationSampler {
-    pub(super) fn new(now: Duration) -> Self {
-        Self { adjustment_time: now, samples: BTreeMap::new() }
-    }
-
-    /// Records the active workers' last reports. Returns their medians if an adjustment is due, and otherwise nothing.
-    pub(super) fn sample_utilizations(
-        &mut self,
-        now: Duration,
-        workers: &BTreeMap<WorkerId, Worker>,
-    ) -> BTreeMap<WorkerId, f64> {
-        // A serving worker that is loading its first table is busy whatever the demand.
-        let is_loading = |worker: &Worker| worker.role == WorkerRole::Serving && worker.load.loaded_version.is_none();
-        for (&id, worker) in workers.iter().filter(|(_, worker)| worker.is_active() && !is_loading(worker)) {
-            self.samples.entry(id).or_default().push(worker.load.utilization_percent);
-        }
-        if now < self.adjustment_time + ADJUSTMENT_INTERVAL {
-            return BTreeMap::new();
-        }
-        self.adjustment_time = now;
-        let samples = std::mem::take(&mut self.samples).into_iter();
-        let current = samples.filter(|(id, _)| workers.get(id).is_some_and(Worker::is_active));
-        let find_median = |mut percents: Vec<u8>| {
-            percents.sort_unstable();
-            f64::from(percents[percents.len() / 2]) / 100.0
-        };
-        current.map(|(id, percents)| (id, find_median(percents))).collect()
     }
 }
 

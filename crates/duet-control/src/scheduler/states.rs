@@ -7,7 +7,7 @@ use duet_protocol::{Parameters, Round};
 
 use super::leases::Work;
 use super::membership::Worker;
-use super::roles::ADJUSTMENT_INTERVAL;
+use super::utilization::ADJUSTMENT_INTERVAL;
 use super::{Conditions, Scheduler};
 use crate::{Candidate, Fault, TIMING, WorkerCommand, WorkerId, WorkerState};
 

@@ -11,6 +11,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
 use crate::fixture::{Keys, LedgerPair, create_digest};
+use crate::roles::STEADY_KEY_RATES;
 use crate::scheduler::{Commands, Harness, MULTISET_KEY, SETTLING_MS, STEP_MS, create_registration};
 
 const GIB: u64 = 1024 * MIB;
@@ -42,6 +43,7 @@ fn add_workers(harness: &mut Harness, numbers: impl IntoIterator<Item = u64>, me
         let blobs = harness.pair.get_chain().list_required_blobs().collect();
         let mut registration = Registration { blobs, ..create_registration(number) };
         (registration.load.memory_bytes, registration.info.zone) = (Some(memory_bytes), (number % 3).to_string());
+        registration.load.key_rates = STEADY_KEY_RATES;
         harness.add_worker(number, registration);
     }
     harness.run_for(SETTLING_MS)

@@ -2,19 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use duet_control::{Member, Registration, WorkerRole};
+use duet_control::{KeyRates, Member, Registration, WorkerRole};
 use duet_protocol::Version;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
 use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_assignments};
 
 /// The time between two adjustments of the roles.
 const ADJUSTMENT_MS: u64 = 15_500;
+/// The keys of a load in which every session uploads.
+pub const STEADY_KEY_RATES: KeyRates = KeyRates { fetch_keys_per_second: 100, update_keys_per_second: 100 };
 
 fn start_workers(batch_count: u32, worker_count: u64, edit: impl Fn(u64, &mut Registration)) -> Harness {
     let mut harness = Harness::new(batch_count);
     for number in 0..worker_count {
         let mut registration = create_registration(number);
         registration.load.loaded_version = Some(Version(0));
+        registration.load.key_rates = STEADY_KEY_RATES;
         edit(number, &mut registration);
         harness.add_worker(number, registration);
     }
@@ -124,6 +129,54 @@ fn the_roles_follow_a_lasting_change_of_one_worker_and_ignore_publications() {
         assert_eq!(run_with_load(&mut harness, [700, 2100], 4000), 12);
         assert_eq!(run_with_load(&mut harness, [1045, 1830], 20_000), 12);
     }
+}
+
+/// Returns 33 workers, of which the 12 serve that [`run_sessions`] needs.
+fn start_balanced_workers() -> Harness {
+    let mut harness = start_workers(0, 33, |number, registration| {
+        registration.role = if number < 12 { WorkerRole::Serving } else { WorkerRole::Evaluating };
+    });
+    harness.run_for(SETTLING_MS);
+    harness
+}
+
+/// Runs one second of fetches, uploads and refusals, each as a multiple of the steady rate. Returns the serving count.
+fn run_sessions(harness: &mut Harness, [fetches, uploads, refusals]: [f64; 3]) -> usize {
+    let [fetch_keys_per_second, update_keys_per_second] = [fetches, uploads].map(|rate| (100.0 * rate) as u32);
+    for worker in harness.workers.values_mut() {
+        worker.load.key_rates = KeyRates { fetch_keys_per_second, update_keys_per_second };
+    }
+    let percents = [780.0 * fetches + 300.0 * uploads + 200.0 * refusals, 1890.0 * uploads];
+    run_with_load(harness, percents.map(|percent| percent as usize), 1000)
+}
+
+#[test]
+fn the_split_outlasts_a_cold_start_an_outage_and_a_stop_however_long_phones_train() {
+    for (seed, training_seconds) in (0..).zip([0..=0, 2..=2, 8..=8, 20..=20, 45..=45, 120..=120, 1..=30, 1..=120]) {
+        let (mut rng, mut harness) = (ChaCha8Rng::seed_from_u64(seed), start_balanced_workers());
+        let start_second = rng.random_range(0..15);
+        let outage_second = start_second + rng.random_range(135..150);
+        let outage = outage_second..outage_second + rng.random_range(5..40);
+        let stop_second = outage.end + rng.random_range(135..150);
+        let is_fetching = |second: i32| (start_second..stop_second).contains(&second) && !outage.contains(&second);
+        for second in 0..stop_second + 150 {
+            let upload_count = training_seconds.clone().filter(|delay| is_fetching(second - delay)).count();
+            let uploads = upload_count as f64 / training_seconds.clone().count() as f64;
+            let rates = match outage.contains(&second) {
+                true => [0.0, 0.0, 4.0],
+                false => [u8::from(is_fetching(second)).into(), uploads, 0.0],
+            };
+            let serving_count = run_sessions(&mut harness, rates.map(|rate| rate * rng.random_range(0.95..1.05)));
+            assert!(serving_count.abs_diff(12) <= 2, "{serving_count} serve at second={second} with seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn the_split_follows_a_lasting_load_in_which_half_of_the_fetches_have_no_upload() {
+    let mut harness = start_balanced_workers();
+    let counts = Vec::from_iter((0..200).map(|_| run_sessions(&mut harness, [1.0, 0.5, 0.0])));
+    assert_eq!([counts[120], counts[199]], [12, 16]);
 }
 
 #[test]

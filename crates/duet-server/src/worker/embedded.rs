@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use duet_control::WorkerInfo;
+use duet_control::{KeyRates, WorkerInfo};
 use duet_protocol::{Deployment, Party};
 use duet_transport::Client;
 
@@ -34,9 +34,10 @@ impl Worker {
     ) -> Result<(Self, Monitor)> {
         let identity = Identity { shares_damaged_copies, memory_bytes, ..Identity::new(party, info, deployment) };
         let compute = Compute::create_inline(get_job_delay);
-        // Work takes no processor time here. A fixed, arbitrary utilization keeps the roles changing.
+        // Work takes no processor time here. A fixed, arbitrary utilization under a steady load keeps the roles changing.
         let utilization_percent = rand::random_range(0..=100_u8);
-        let meters = (StallMonitor::start_task(), Arc::new(move || utilization_percent) as _);
+        let key_rates = KeyRates { fetch_keys_per_second: 1, update_keys_per_second: 1 };
+        let meters = (StallMonitor::start_task(), Arc::new(move |_| (utilization_percent, key_rates)) as _);
         let shared = Shared { faults, ..Shared::new(identity, client, compute, meters, Monitor::default()) };
         Ok((Self::start(&shared, shared.open_store(disk, None)?), shared.monitor.clone()))
     }

@@ -329,13 +329,15 @@ impl PrimarySession {
 
     fn measure_load(&self) -> WorkerLoad {
         let [upload_report, token_report] = self.admission.outcome_monitor.create_reports(&self.view);
+        let (utilization_percent, key_rates) = (self.utilization_meter)(self.metrics.get_key_counts());
         let load = WorkerLoad {
             has_space: self.storage.store.has_space(),
             is_out_of_space: self.storage.store.is_out_of_space(),
             free_disk_mib: (self.storage.store.get_free_bytes() >> 20).try_into().unwrap_or(u32::MAX),
             uploads_per_second: self.aggregator.first_pass.get_rate(),
             refusal_delay_ms: self.pacer.get_refusal_delay().as_millis() as u32,
-            utilization_percent: (self.utilization_meter)(),
+            utilization_percent,
+            key_rates,
             loaded_version: self.get_loaded_version(),
             disk_time_ms: self.storage.store.get_disk_time().as_millis().try_into().unwrap_or(u32::MAX),
             stall_ms: self.stall_monitor.get_stall_ms(),

@@ -1,7 +1,8 @@
-//! Measures how little processor time this worker has to spare.
+//! Measures how little processor time this worker has to spare, and the work on which it spends the rest.
 
 use std::time::{Duration, Instant};
 
+use duet_control::KeyRates;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use sysinfo::System;
@@ -9,14 +10,17 @@ use sysinfo::System;
 /// The operating system counts idle time in ticks of 10 ms, so a shorter sample would be mostly rounding.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 
-/// Returns [`WorkerLoad::utilization_percent`](duet_control::WorkerLoad::utilization_percent).
-pub(super) type UtilizationMeter = std::sync::Arc<dyn Fn() -> u8 + Send + Sync>;
+/// Returns [`WorkerLoad::utilization_percent`](duet_control::WorkerLoad::utilization_percent) and the rates in the same sample,
+/// given the keys of fetches and of uploads since the start.
+pub(super) type UtilizationMeter = std::sync::Arc<dyn Fn([u64; 2]) -> (u8, KeyRates) + Send + Sync>;
 
 struct Sample {
     system: System,
     time: Instant,
     process_time: Duration,
+    key_counts: [u64; 2],
     percent: u8,
+    key_rates: KeyRates,
 }
 
 /// Returns the meter of this process, which may use at most `get_max_cores()` cores.
@@ -25,9 +29,11 @@ pub(super) fn create_meter(get_max_cores: impl Fn() -> f64 + Send + Sync + 'stat
         system: System::new(),
         time: Instant::now(),
         process_time: get_process_time(),
+        key_counts: [0; 2],
         percent: 0,
+        key_rates: KeyRates::default(),
     });
-    std::sync::Arc::new(move || {
+    std::sync::Arc::new(move |key_counts| {
         let mut last = last.lock();
         if last.time.elapsed() >= MIN_SAMPLE_DURATION {
             last.system.refresh_cpu_usage();
@@ -35,9 +41,14 @@ pub(super) fn create_meter(get_max_cores: impl Fn() -> f64 + Send + Sync + 'stat
             let used_cores = (process_time - last.process_time).div_duration_f64(time - last.time);
             let usages = last.system.cpus().iter().map(|cpu| (cpu.name(), cpu.cpu_usage()));
             last.percent = compute_percent(used_cores, count_idle_cores(usages, read_affinity()), get_max_cores());
-            (last.time, last.process_time) = (time, process_time);
+            let [fetch_keys_per_second, update_keys_per_second] = [0, 1].map(|index| {
+                let key_count = key_counts[index].saturating_sub(last.key_counts[index]);
+                (key_count as f64 / (time - last.time).as_secs_f64()).round() as u32
+            });
+            last.key_rates = KeyRates { fetch_keys_per_second, update_keys_per_second };
+            (last.time, last.process_time, last.key_counts) = (time, process_time, key_counts);
         }
-        last.percent
+        (last.percent, last.key_rates)
     })
 }
 

@@ -110,8 +110,8 @@ impl Fetcher {
 
     /// Returns how long a fetch waits for others that can share its scan.
     pub(super) fn get_scan_linger(&self) -> Duration {
-        let is_saturated =
-            self.view.get_role() == WorkerRole::Serving && (self.utilization_meter)() >= SATURATED_UTILIZATION_PERCENT;
+        let is_saturated = self.view.get_role() == WorkerRole::Serving
+            && (self.utilization_meter)(self.metrics.get_key_counts()).0 >= SATURATED_UTILIZATION_PERCENT;
         (LINGER_PER_ROW * self.count_rows_per_thread()).min(if is_saturated {
             SATURATED_MAX_LINGER
         } else {

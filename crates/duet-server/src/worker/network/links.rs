@@ -265,8 +265,10 @@ mod tests {
             std::future::ready(if local_addresses.contains(&call.address) { Ok(answer) } else { Err(error) }).boxed()
         }));
         let identity = Identity::new(Party::Leader, directory.members[0].info.clone(), create_deployment());
-        let (compute, meters) =
-            (Compute::create_inline(|| Duration::ZERO), (StallMonitor::start_task(), Arc::new(|| 0_u8) as _));
+        let (compute, meters) = (
+            Compute::create_inline(|| Duration::ZERO),
+            (StallMonitor::start_task(), Arc::new(|_| Default::default()) as _),
+        );
         let shared = Shared::new(identity, client, compute, meters, Monitor::default());
         let target = directory.members[1].id;
         shared.view.set_directory(Arc::new(directory));

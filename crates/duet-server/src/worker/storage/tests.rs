@@ -33,7 +33,7 @@ async fn replicas_avoid_every_holders_zone_and_are_not_limited_to_the_first_neig
         std::future::ready(Ok(borsh::to_vec(&Ok::<(), Failure>(())).unwrap().into())).boxed()
     }));
     let identity = Identity::new(Party::Leader, directory.members[0].info.clone(), create_deployment());
-    let meters = (StallMonitor::start_task(), Arc::new(|| 0_u8) as _);
+    let meters = (StallMonitor::start_task(), Arc::new(|_| Default::default()) as _);
     let shared = Shared::new(identity, client, Compute::create_inline(|| Duration::ZERO), meters, Monitor::default());
     let empty_status = RoundStatus::deserialize(&mut &[0; 1024][..]).unwrap();
     shared.view.status.send_replace(Some(Arc::new(RoundStatus { copy_count: COPY_COUNT as u32, ..empty_status })));
@@ -111,7 +111,7 @@ async fn segments_that_wait_for_a_slow_disk_do_not_fill_its_reserve() {
     const MAX_BYTES: u64 = 32 << 20;
     let client = Client::with_carrier(Arc::new(|_: EncodedCall| std::future::pending().boxed()));
     let identity = Identity::new(Party::Leader, create_directory(1).members[0].info.clone(), create_deployment());
-    let meters = (StallMonitor::start_task(), Arc::new(|| 0_u8) as _);
+    let meters = (StallMonitor::start_task(), Arc::new(|_| Default::default()) as _);
     let shared = Shared::new(identity, client, Compute::create_inline(|| Duration::ZERO), meters, Monitor::default());
     let store = shared.open_store(Box::<CappedDisk>::default(), Some(MAX_BYTES)).unwrap();
     let (storage, bytes) = (Storage::new(&shared, shared.network.clone(), store), Payload::from(vec![0; 2 << 20]));
