@@ -124,6 +124,12 @@ Utilizations alone cannot tell a wrong split from [a load that has just changed]
 The keys of repeated batches and of further passes count too, so the work after a fault moves no role. In a model of 33 workers with training times from 0 to 120 s, the split stays within 2 of the steady one
 through a cold start, an outage and a stop. No fleet has run it.
 
-**The first split** now counts a row as three times as expensive if every row is range-checked, which is an estimate from the kernels. At 2,000,000 rows, 7 of 33 workers then serve at either operator.
-That is the lowest share, a fifth. Scaling the measured splits of 0.5.0 gives about 6 at the leader and 3 at the helper. The share stays, because the 8 neighbors of fewer serving workers would miss some evaluating ones,
-and the helper evaluates no more than the leader.
+## With every row checked
+
+The first split counts a row as three times as expensive if every row is range-checked. At 2,000,000 rows, 7 of the leader's 33 workers then serve at first, and 4 of the helper's.
+
+Each role had at least a fifth of the workers. On the reference fleet with that floor, the helper's 7 serving workers were 80% idle and the leader's 43%, while the helper's evaluating ones limited the round.
+The floor of the serving role is now an eighth at the leader and a sixteenth at the helper, but three workers, one for each zone. A range of up to 15 workers keeps a fifth.
+
+The fifth existed because each worker had 8 neighbors, and fewer serving workers would leave evaluating ones without a caller. A serving worker now has up to 32 evaluating neighbors in each operator, so that each has about 8 callers.
+That bounds the leader's floor. The gain is an estimate: 30 evaluating workers at the helper in place of 26 are 15% more. The loss of a zone now takes one or two of few serving workers, whose replacements must load a table.

@@ -12,7 +12,7 @@ use duet_model::Rule;
 use duet_protocol::{Geometry, Parameters, Party};
 
 use super::membership::Worker;
-use super::roles::{RoleBalancer, estimate_serving_share};
+use super::roles::RoleBalancer;
 use super::utilization::{MIN_ADJUSTED_UTILIZATION, Measurement, UtilizationSampler};
 use crate::memory::{MIB, MemoryRequirement, compute_required_bytes, find_min_range_count, get_max_range_count};
 use crate::{RangeId, WorkerId, WorkerRole};
@@ -118,11 +118,10 @@ impl RangeAssigner {
         }
         let min_worker_count = (policy.min_workers_for_roles.div_ceil(count.into()))
             .max(policy.min_workers_for_roles.min(MIN_RANGE_WORKERS_FOR_ROLES));
-        let initial_share = estimate_serving_share(party, parameters);
         for (range, balancer) in RangeId::list_all(count).zip(&mut self.balancers) {
             let members = workers.iter_mut().filter(|(_, worker)| worker.range == range);
             let mut members = members.map(|(id, worker)| (*id, worker)).collect();
-            balancer.assign_roles(&mut members, &utilizations, min_worker_count, initial_share);
+            balancer.assign_roles(&mut members, &utilizations, min_worker_count, (party, parameters));
         }
         let pairs = workers.iter().zip(previous_ranges);
         pairs.filter(|((_, worker), previous)| worker.range != *previous).map(|((id, _), _)| *id).collect()

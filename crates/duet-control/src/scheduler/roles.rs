@@ -14,6 +14,12 @@ use crate::{Member, WorkerId, WorkerRole};
 
 /// Each role has at least this share of the workers, so that its workers' neighbors include all those of the other.
 const MIN_ROLE_SHARE: f64 = 0.2;
+/// The leader's serving workers have more neighbors, so this share suffices, as long as [`MIN_SERVING_COUNT`] serve.
+const MIN_LEADER_SERVING_SHARE: f64 = 1.0 / 8.0;
+/// The helper's serving workers pass on no uploads.
+const MIN_HELPER_SERVING_SHARE: f64 = 1.0 / 16.0;
+/// One for each of three zones.
+const MIN_SERVING_COUNT: f64 = 3.0;
 /// A smaller difference between two utilizations is noise.
 const UTILIZATION_TOLERANCE: f64 = 0.04;
 /// Roles change only for this factor of throughput, because a worker that changes its role pays for both in that round.
@@ -25,6 +31,8 @@ const ADJUSTMENT_GAIN: f64 = 1.5;
 const FULL_LOAD_REFUSAL_DELAY_MS: f64 = 20_000.0;
 /// One worker in this many may leave or join before another changes its role to make up for it.
 const WORKERS_PER_TOLERATED_CHANGE: usize = 16;
+/// But no role lacks more than one worker in this many.
+const ROLE_WORKERS_PER_TOLERATED_LOSS: usize = 4;
 /// The evaluation of a row with its range check, relative to one without. It is estimated from the kernels.
 const FULL_CHECK_COST_FACTOR: f64 = 3.0;
 
@@ -38,7 +46,7 @@ pub(super) struct RoleBalancer {
 }
 
 /// Returns the share of an operator's processor time that serving takes, as measured on one-core machines.
-pub(super) fn estimate_serving_share(party: Party, parameters: &Parameters) -> f64 {
+fn estimate_serving_share(party: Party, parameters: &Parameters) -> f64 {
     let million_rows = f64::from(parameters.get_geometry().row_count) / 1e6;
     let is_checked = parameters.is_every_row_checked() && parameters.learning.rule != Rule::AppSupplied;
     let check_factor = if is_checked { FULL_CHECK_COST_FACTOR } else { 1.0 };
@@ -55,7 +63,7 @@ impl RoleBalancer {
         workers: &mut RangeWorkers,
         utilizations: &BTreeMap<WorkerId, f64>,
         min_worker_count: usize,
-        initial_share: f64,
+        (party, parameters): (Party, &Parameters),
     ) {
         let [combined_count, serving_count, evaluating_count] =
             WorkerRole::ALL.map(|role| count_workers(workers, role));
@@ -71,8 +79,13 @@ impl RoleBalancer {
             .then(|| serving_count as f64 / (serving_count + evaluating_count) as f64);
         adjust_weights(workers, utilizations);
         let adjusted_share = adjust_share([serving_count, evaluating_count], workers, utilizations);
-        let share = adjusted_share.or(self.serving_share).or(actual_share).unwrap_or(initial_share);
-        let share = *self.serving_share.insert(share.clamp(MIN_ROLE_SHARE, 1.0 - MIN_ROLE_SHARE));
+        let share = adjusted_share
+            .or(self.serving_share)
+            .or(actual_share)
+            .unwrap_or_else(|| estimate_serving_share(party, parameters));
+        let min_share = if party == Party::Leader { MIN_LEADER_SERVING_SHARE } else { MIN_HELPER_SERVING_SHARE };
+        let min_share = (MIN_SERVING_COUNT / active_count as f64).clamp(min_share, MIN_ROLE_SHARE);
+        let share = *self.serving_share.insert(share.clamp(min_share, 1.0 - MIN_ROLE_SHARE));
         let serving_target = ((share * active_count as f64).round() as usize).clamp(1, active_count - 1);
         let tolerance = if adjusted_share.is_some() { 0 } else { active_count / WORKERS_PER_TOLERATED_CHANGE };
         for (role, other_role, target) in [
@@ -80,7 +93,7 @@ impl RoleBalancer {
             (WorkerRole::Evaluating, WorkerRole::Serving, active_count - serving_target),
         ] {
             fill_role(workers, role, WorkerRole::Combined, target);
-            fill_role(workers, role, other_role, target - tolerance);
+            fill_role(workers, role, other_role, target - tolerance.min(target / ROLE_WORKERS_PER_TOLERATED_LOSS));
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use duet_control::{KeyRates, Member, Registration, WorkerRole};
-use duet_protocol::Version;
+use duet_control::{KeyRates, Member, Registration, Scheduler, WorkerRole};
+use duet_protocol::{Party, Version};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
-use crate::scheduler::{Harness, SETTLING_MS, create_registration, list_assignments};
+use crate::scheduler::{Harness, MULTISET_KEY, SETTLING_MS, create_registration, list_assignments};
 
 /// The time between two adjustments of the roles.
 const ADJUSTMENT_MS: u64 = 15_500;
@@ -86,6 +86,28 @@ fn the_roles_converge_to_equal_utilization() {
     let mut harness = start_workers(0, 40, |_, _| {});
     harness.run_for(SETTLING_MS);
     assert_eq!(run_with_load(&mut harness, [900, 2700], 8 * ADJUSTMENT_MS), 10);
+}
+
+#[test]
+fn an_eighth_of_the_workers_serve_if_evaluation_dominates_and_their_loss_is_made_up() {
+    let mut harness = start_workers(0, 34, |_, _| {});
+    harness.run_for(SETTLING_MS);
+    assert_eq!(run_with_load(&mut harness, [100, 2700], 4 * ADJUSTMENT_MS), 4);
+    run_with_load(&mut harness, [0, 0], 2 * ADJUSTMENT_MS);
+    let serving = list_workers(&harness, WorkerRole::Serving);
+    stop_workers(&mut harness, serving.into_iter().take(2));
+    assert_eq!(list_workers(&harness, WorkerRole::Serving).len(), 3);
+}
+
+#[test]
+fn three_of_the_helpers_workers_serve_if_evaluation_dominates() {
+    let mut harness = Harness::new(0);
+    harness.scheduler = Scheduler::new(Party::Helper, harness.pair.policy.clone(), MULTISET_KEY, harness.now);
+    for (number, registration) in start_workers(0, 33, |_, _| {}).workers {
+        harness.add_worker(number, registration);
+    }
+    harness.run_for(SETTLING_MS);
+    assert_eq!(run_with_load(&mut harness, [100, 2700], 4 * ADJUSTMENT_MS), 3);
 }
 
 #[test]

@@ -27,6 +27,9 @@ use crate::worker::{Identity, route};
 /// The number of workers of each operator that this one sends uploads to. It bounds the connections, and makes the
 /// recovery from this worker's loss parallel.
 const NEIGHBOR_COUNT: usize = 8;
+/// Few serving workers send uploads to many evaluating ones, so they have up to this many. Each evaluating worker then has
+/// about [`NEIGHBOR_COUNT`] callers too, which evens out its load.
+const MAX_EVALUATING_NEIGHBOR_COUNT: usize = 32;
 
 /// Names the connection from this worker to another.
 type Link = (Side, WorkerId);
@@ -105,8 +108,17 @@ impl Network {
         let role = self.view.get_role();
         let callers = own_directory.members.iter().filter(|member| member.role == role);
         let rank = callers.clone().take_while(|member| member.id < self.identity.id).count();
-        let first_index = rank * neighbors.len() / callers.count().max(1);
+        let caller_count = callers.count().max(1);
+        let first_index = rank * neighbors.len() / caller_count;
         neighbors.rotate_left(first_index);
+        let is_evaluating = |member: &&Member| member.role == WorkerRole::Evaluating;
+        let neighbor_count = if role == WorkerRole::Serving && neighbors.iter().all(is_evaluating) {
+            (NEIGHBOR_COUNT * neighbors.len())
+                .div_ceil(caller_count)
+                .clamp(NEIGHBOR_COUNT, MAX_EVALUATING_NEIGHBOR_COUNT)
+        } else {
+            NEIGHBOR_COUNT
+        };
         neighbors.retain(|member| side == Side::Peer || member.id != self.identity.id);
         let holders = other_holders.iter().filter_map(|id| own_directory.get_member(*id)).map(|holder| &holder.info);
         let holders = Vec::from_iter(holders.chain([&self.identity.info]));
@@ -114,7 +126,7 @@ impl Network {
             |member: &Member| side == Side::Own && holders.iter().any(|holder| member.info.shares_zone(holder));
         neighbors.sort_by_key(|member| shares_zone(member));
         let (routes, now) = (self.get_routes(side).borrow(), self.get_time());
-        let further = neighbors.split_off(NEIGHBOR_COUNT.min(neighbors.len()));
+        let further = neighbors.split_off(neighbor_count.min(neighbors.len()));
         if side == Side::Peer {
             // Each neighbor without a route is replaced by a further worker that has answered a probe.
             let broken = neighbors.iter_mut().filter(|member| routes.get_state(member.id) == LinkState::Broken);
@@ -177,10 +189,61 @@ pub(super) fn accept_proxied_calls(router: Router) -> Router {
 mod tests {
     use std::future::ready;
 
+    use duet_protocol::Party;
     use duet_transport::{Method, RpcError};
+    use futures::FutureExt;
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha8Rng;
+    use rand::seq::SliceRandom;
 
     use super::*;
+    use crate::Monitor;
     use crate::api::{GetBacklog, ListStoredPages};
+    use crate::fixture::{create_deployment, create_directory};
+    use crate::stall::StallMonitor;
+    use crate::worker::Shared;
+    use crate::worker::compute::Compute;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_evaluating_worker_has_several_callers_however_few_workers_serve() {
+        for (seed, (worker_count, serving_count)) in
+            (0..).zip([(33, 4), (33, 7), (33, 12), (100, 13), (100, 20)].repeat(2))
+        {
+            let (mut directory, mut positions) = (create_directory(worker_count), Vec::from_iter(0..worker_count));
+            positions.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+            for (member, position) in directory.members.iter_mut().zip(positions) {
+                member.role = if position < serving_count { WorkerRole::Serving } else { WorkerRole::Evaluating };
+                member.info.zone = format!("zone-{}", position % 3);
+            }
+            let directory = Arc::new(directory);
+            let (serving, evaluating): (Vec<_>, Vec<_>) =
+                directory.members.iter().partition(|member| member.role == WorkerRole::Serving);
+            let (mut own_neighbors, mut peer_neighbors) = (Vec::new(), Vec::new());
+            for Member { info, .. } in serving {
+                let client = Client::with_carrier(Arc::new(|_| std::future::pending().boxed()));
+                let meters = (StallMonitor::start_task(), Arc::new(|_| Default::default()) as _);
+                let identity = Identity::new(Party::Leader, info.clone(), create_deployment());
+                let Shared { view, network, .. } = Shared::new(
+                    identity,
+                    client,
+                    Compute::create_inline(|| Duration::ZERO),
+                    meters,
+                    Monitor::default(),
+                );
+                view.set_directory(directory.clone());
+                view.peer_directory.send_replace(directory.clone());
+                view.role.send_replace(WorkerRole::Serving);
+                let can_store = |member: &Member| member.role.evaluates_uploads() && !member.info.shares_zone(info);
+                own_neighbors.extend(network.list_neighbors(Side::Own, can_store));
+                peer_neighbors.extend(network.list_neighbors(Side::Peer, |member| member.role.evaluates_uploads()));
+            }
+            for neighbors in [own_neighbors, peer_neighbors] {
+                let count_callers = |member: &&Member| neighbors.iter().filter(|info| **info == member.info).count();
+                let counts = Vec::from_iter(evaluating.iter().map(count_callers));
+                assert!(counts.iter().all(|count| *count >= 2), "seed={seed} counts={counts:?}");
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_call_through_a_coordinator_has_only_the_rights_of_a_worker() {
