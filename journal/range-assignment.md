@@ -72,7 +72,10 @@ Zen 5 machine, in the test profile, with their disks in memory. Each row is one 
 
 The run at 20,000,000 rows exceeded its limit by 76 MiB, and the formula by 200. Its ranges were as large as at 10,000,000, so the difference of 460 MiB follows the catalog.
 Shards double between the two, to 18 MB, and a worker loads 12 and builds 5 at once. The formula now has 24 shards, which gives 3,305 MiB. That cause was not traced: each worker also
-owned twice as many rows' totals. The runs were not repeated with the new formula, which gives the second one 3 ranges and refuses the third at that limit.
+owned twice as many rows' totals. The new formula gives the second run 3 ranges, and refuses the third at that limit.
+
+A later run had 10,000,000 rows in 4 ranges, so each worker owned the same share of its range's totals as in the third. With every row checked and 2 rounds of 32 phones, the largest worker took 1,580 MiB
+of the 1,851 that the formula requires. The run at 20,000,000 rows was not repeated, because the shared machine lacked the memory.
 
 With noise, at 2,000,000 rows in 3 ranges, the largest worker had 577 MiB of the 2,263 that it requires. Rounds of 32 phones need few wide rows, so that says little about the limit.
 
