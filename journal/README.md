@@ -32,6 +32,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The guard after the range check](guard-after-the-range-check.md)
 - [Checking every row by default](checking-every-row.md)
 - [Checking every row on separate machines](every-row-on-separate-machines.md)
+- [The kernel of the check of every row](every-row-kernel.md)
 
 ## Speed
 

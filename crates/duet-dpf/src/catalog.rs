@@ -134,6 +134,10 @@ impl Catalog {
         Answer::FOLDED_BYTES
     }
 
+    pub(crate) fn get_sections(&self) -> Sections {
+        self.0.sections
+    }
+
     pub(crate) fn slot_hash(&self) -> &SlotHash {
         &self.0.slot_hash
     }

@@ -30,15 +30,20 @@ impl Parameters {
     }
 
     /// Returns the challenge of a base version in which these parameters are in force. `public_rows` are the checked rows of
-    /// that version's [`CheckPeriod`](duet_model::CheckPeriod) in all shards, as indices in the catalog.
+    /// that version's [`CheckPeriod`](duet_model::CheckPeriod) in all shards, as indices in the catalog. `sums_cells` is false for
+    /// a version before the chain's `full_check_version`, whose uploads can have met the challenge of Duet 0.5.0.
     pub fn create_range_challenge(
         &self,
         catalog: &Catalog,
         secret: &[u8; 32],
         public_rows: Vec<u32>,
+        sums_cells: bool,
     ) -> RangeChallenge {
-        let checked_rows =
-            if self.is_every_row_checked() { CheckedRows::All } else { CheckedRows::Sampled { public_rows } };
+        let checked_rows = match (self.is_every_row_checked(), sums_cells) {
+            (true, true) => CheckedRows::AllInCells,
+            (true, false) => CheckedRows::All,
+            (false, _) => CheckedRows::Sampled { public_rows },
+        };
         RangeChallenge::new(catalog, secret, self.get_range_limits(), &checked_rows)
     }
 

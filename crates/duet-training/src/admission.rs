@@ -67,7 +67,7 @@ impl Admission {
         let check_rows = || {
             let catalog = Catalog::new(parameters.catalog_rows, [0; _]).expect("a plan has a valid number of rows");
             let secret = derive_rng(parameters.seed, "range secret", [version, 0]).random();
-            let challenge = parameters.create_range_challenge(&catalog, &secret, list_public_rows());
+            let challenge = parameters.create_range_challenge(&catalog, &secret, list_public_rows(), true);
             challenge.check_rows(rows, &mut derive_rng(parameters.seed, "shares", [version, device]))
         };
         let is_valid = follows_rule || check_rows() == Verdict::Valid;

@@ -16,8 +16,8 @@ const SESSION_SECONDS: f64 = 9e-3;
 const UNCHECKED_ROW_SECONDS: f64 = 6.2e-9;
 /// The same with `checks_every_row = false`.
 const SAMPLED_ROW_SECONDS: f64 = 8.2e-9;
-/// The same by default. It is not fitted to a run, but derived from the kernels (`journal/checking-every-row.md`).
-const CHECKED_ROW_SECONDS: f64 = 28e-9;
+/// The same by default. `journal/every-row-kernel.md` has its source.
+const CHECKED_ROW_SECONDS: f64 = 24e-9;
 /// The same for each byte that one of its workers sends to another.
 const INTERNAL_BYTE_SECONDS: f64 = 12e-9;
 /// The same for a row of the model or of the index in one fetch.

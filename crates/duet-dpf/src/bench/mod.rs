@@ -97,7 +97,7 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
         measure_median(&mut benchmarks, |benchmark| benchmark.measure_pass(&layout, checked_rows))
     };
     let update_sampled_ns_per_row = measure_pass(&choose_typical_width, checked_rows)?;
-    let update_ns_per_row = measure_pass(&choose_typical_width, Some(&CheckedRows::All))?;
+    let update_ns_per_row = measure_pass(&choose_typical_width, Some(&CheckedRows::AllInCells))?;
     let update_unchecked_ns_per_row = measure_pass(&choose_typical_width, None)?;
     let update_4_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits4), checked_rows)?;
     let update_8_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits8), checked_rows)?;
@@ -105,7 +105,7 @@ pub fn run_benchmark(row_count: u32, backend: Backend, thread_count: NonZeroUsiz
     let update_32_bit_ns_per_row = measure_pass(&|_| Some(Width::Bits32), checked_rows)?;
     let sparse_pass_ns_per_row = measure_pass(&choose_sparse_width, checked_rows)?;
     let verify_ns_per_row =
-        measure_median(&mut benchmarks, |benchmark| benchmark.measure_checks(Some(&CheckedRows::All)))?;
+        measure_median(&mut benchmarks, |benchmark| benchmark.measure_checks(Some(&CheckedRows::AllInCells)))?;
     let fetch_ns_per_row = measure_median(&mut benchmarks, Benchmark::measure_fetches)?;
     let aes_block_ns =
         find_median(benchmarks.into_iter().flat_map(|benchmark| benchmark.block_samples_ns.into_inner()).collect());

@@ -7,7 +7,7 @@ use std::sync::{PoisonError, RwLock};
 use super::Answer;
 use crate::catalog_range::locate_offsets;
 use crate::huge_pages::MappedBlocks;
-use crate::kernels::{AnswerFetches, FetchScratch, GroupFormat, KeyKind, PackKeys, ScanPlan, WINDOW_ROWS};
+use crate::kernels::{AnswerFetches, FetchScratch, GroupFormat, KeyKind, PackKeys, PlaneOrder, ScanPlan, WINDOW_ROWS};
 use crate::pool::Pool;
 use crate::{Backend, Catalog, CatalogRange, Error, FETCH_BATCH_SIZE, FetchKey, ServingTable};
 
@@ -90,7 +90,7 @@ impl FetchEvaluator {
                 for (group, keys) in
                     groups.chunks_mut(format.count_group_blocks()).zip(parts.chunks(format.get_key_count()))
                 {
-                    self.backend.run_kernel(PackKeys { format, keys, group });
+                    self.backend.run_kernel(PackKeys { format, keys, plane_order: PlaneOrder::Skewed, group });
                 }
                 let rows = offsets.clone();
                 let kernel = AnswerFetches { plan, format, groups, key_count, table, rows, scratch };

@@ -22,10 +22,12 @@ pub use backends::Backend;
 pub(crate) use fetch::{AnswerFetches, FetchScratch, ScanPlan, WINDOW_ROWS};
 pub(crate) use matrix::{AddProducts, Coefficients, Tile};
 pub(crate) use polynomial::{ComputeWeights, EvaluateProof, SumFractions};
-pub(crate) use tree::{GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, SubtreePlanner, pad_entries};
+pub(crate) use tree::{
+    GroupFormat, KeyKind, KeyParts, MAX_SUBTREE_LEAVES, PackKeys, PlaneOrder, SubtreePlanner, pad_entries,
+};
 pub(crate) use update::{
     AddPendingLeaves, CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, Location, RangeSums, ReadTotals,
-    TILE_LEAVES, convert_totals,
+    TILE_LEAVES, convert_totals, plan_runs,
 };
 use vector::Vector;
 

@@ -8,6 +8,18 @@ use crate::prg::{BLOCK_BYTES, Block};
 
 /// Blocks in the widest vector.
 pub(crate) const MAX_WIDTH: usize = 4;
+/// Blocks of a **side** of an embedding at 32 bits: of lanes 0 to 31, or of lanes 32 to 63.
+pub(crate) const SIDE_BLOCKS: usize = 8;
+
+/// For each lane of the result of [`Vector::join_planes`], its index in the side.
+pub(crate) const JOINED_LANES: [u32; 4 * SIDE_BLOCKS] = {
+    let (mut lanes, mut index) = ([0; 4 * SIDE_BLOCKS], 0);
+    while index < lanes.len() {
+        lanes[index] = (index / 4 % 2 * 16 + index / 8 * 4 + index % 4) as u32;
+        index += 1;
+    }
+    lanes
+};
 
 /// [`WIDTH`](Self::WIDTH) blocks, each of four 32-bit lanes. No operation's timing depends on a secret operand.
 pub(crate) trait Vector: Pod {
@@ -29,6 +41,11 @@ pub(crate) trait Vector: Pod {
 
     /// Repeats `block`.
     fn splat(block: Block) -> Self;
+    /// Repeats `block`. A wide back end overrides this, so that the block does not pass through scalar registers.
+    #[inline(always)]
+    fn splat_from(block: &Block) -> Self {
+        Self::splat(*block)
+    }
     /// Returns the vector whose block `i` is `blocks[i % 2]`.
     #[inline(always)]
     fn splat_pair(blocks: &[Block; 2]) -> Self {
@@ -100,6 +117,19 @@ pub(crate) trait Vector: Pod {
         unreachable!("a vector of one block has no other")
     }
 
+    /// Joins the [`SIDE_BLOCKS`] that start `planes`, two of each plane, to the lanes [`JOINED_LANES`].
+    #[inline(always)]
+    fn join_planes(planes: &[Self]) -> [Self; SIDE_BLOCKS] {
+        let (mut lanes, count) = ([Self::zeroed(); SIDE_BLOCKS], 2 / Self::WIDTH);
+        for index in 0..count {
+            let low = planes[index].interleave_integers::<1>(planes[count + index]);
+            let high = planes[2 * count + index].interleave_integers::<1>(planes[3 * count + index]);
+            [lanes[index], lanes[count + index]] = low[0].interleave_integers::<2>(high[0]);
+            [lanes[2 * count + index], lanes[3 * count + index]] = low[1].interleave_integers::<2>(high[1]);
+        }
+        lanes
+    }
+
     fn prefetch_line(address: *const u8);
 
     /// Hints that the cache line at `address`, which need not be valid, will be read soon.
@@ -149,6 +179,12 @@ pub(crate) trait Vector: Pod {
     #[inline(always)]
     fn store_block(self, index: usize, destination: &mut Block) {
         *destination = self.to_blocks()[index];
+    }
+
+    /// Writes the first two blocks of a vector that has at least two.
+    #[inline(always)]
+    fn store_pair(self, destination: &mut [Block; 2]) {
+        self.store(destination);
     }
 
     /// Writes quarter `index` of the lanes to the start of `destination`.

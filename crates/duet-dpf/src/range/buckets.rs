@@ -2,6 +2,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::RangeChallenge;
+use super::cells::{CELL_BUCKETS, CELL_TABLES, GROUP_BUCKETS};
 use super::limits::{
     ACTIVITY_BUCKETS, ACTIVITY_TABLES, BUCKET_PROJECTIONS, EMBEDDING_BUCKETS, EMBEDDING_TABLES, PROJECTION_COUNT,
     SCALAR_BUCKETS, SCALAR_TABLES,
@@ -19,6 +21,8 @@ pub(crate) struct BucketSums {
     pub(crate) activities: [[u32; ACTIVITY_BUCKETS]; ACTIVITY_TABLES],
     /// Lanes 0 to 63 of the checked rows, times their signs.
     pub(crate) embeddings: [[[u32; EMBEDDING_LANE_COUNT]; EMBEDDING_BUCKETS]; EMBEDDING_TABLES],
+    /// Replaces `embeddings` if the check sums cells. The last bucket of a table is the sum of the others.
+    pub(crate) cell_tables: [[[u32; EMBEDDING_LANE_COUNT]; CELL_BUCKETS + 1]; CELL_TABLES],
     /// Lanes 64 to 67 of the checked rows, times their signs.
     pub(crate) scalars: [[[u32; 4]; SCALAR_BUCKETS]; SCALAR_TABLES],
     /// The low 32 bits of the checked rows' residuals; see [`RowTotal::compute_residual`](crate::RowTotal).
@@ -27,23 +31,40 @@ pub(crate) struct BucketSums {
 
 impl BucketSums {
     /// Returns the projections of the activities, the biases, the counts and the embeddings, in that order.
-    pub(super) fn project(&self, weights: &ProjectionWeights) -> Vec<u32> {
+    pub(super) fn project(&self, challenge: &RangeChallenge) -> Vec<u32> {
         let mut projections = Vec::with_capacity(PROJECTION_COUNT);
         projections.extend(self.activities.as_flattened());
         for lane in [0, 1] {
             projections.extend(self.scalars.as_flattened().iter().map(|scalars| scalars[lane]));
         }
-        for (buckets, weights) in self.embeddings.iter().zip(weights) {
-            for bucket in buckets {
-                projections.extend(weights.iter().map(|weights| multiply_lanes(bucket, weights)));
+        let Some(groupings) = &challenge.groupings else {
+            for (buckets, weights) in self.embeddings.iter().zip(&*challenge.weights) {
+                for bucket in buckets {
+                    projections.extend(weights.iter().map(|weights| multiply_lanes(bucket, weights)));
+                }
             }
+            return projections;
+        };
+        for (index, (buckets, weights)) in groupings.iter().zip(challenge.weights.as_flattened()).enumerate() {
+            let project_bucket = |&bucket: &u8| {
+                multiply_lanes(&self.cell_tables[index % CELL_TABLES][usize::from(bucket) % CELL_BUCKETS], weights)
+            };
+            projections.extend(
+                buckets.chunks(GROUP_BUCKETS).map(|group| group.iter().map(project_bucket).fold(0, u32::wrapping_add)),
+            );
         }
         projections
     }
 
     /// Returns whether the tables of each kind have equal totals, as they do unless a sum has changed in memory.
+    ///
+    /// The tables of cells have different signs, so each has its own total. A changed cell shows in the residuals.
     pub(crate) fn is_consistent(&self) -> bool {
+        let matches_total = |[buckets @ .., total]: &[[u32; EMBEDDING_LANE_COUNT]; CELL_BUCKETS + 1]| {
+            sum_buckets(buckets.as_flattened(), EMBEDDING_LANE_COUNT) == total
+        };
         have_equal_totals(&self.activities, 1)
+            && self.cell_tables.iter().all(matches_total)
             && have_equal_totals(&self.embeddings, EMBEDDING_LANE_COUNT)
             && have_equal_totals(&self.scalars, 4)
             && have_equal_totals(&self.residuals, 1)
@@ -69,7 +90,7 @@ fn sum_buckets(table: &[u32], lane_count: usize) -> Vec<u32> {
     total
 }
 
-pub(super) fn add_lanes(sums: &mut [u32], lanes: &[u32]) {
+pub(crate) fn add_lanes(sums: &mut [u32], lanes: &[u32]) {
     sums.iter_mut().zip(lanes).for_each(|(sum, lane)| *sum = sum.wrapping_add(*lane));
 }
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use super::RangeLimits;
 use super::buckets::{ProjectionWeights, RowSecret};
-use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, PROJECTION_COUNT};
+use super::cells::{CELL_BUCKETS, CellShape, CellSigns, GROUPING_COUNT, Groupings, sort_groupings};
+use super::limits::{ACTIVITY_RUN_LENGTH, ACTIVITY_TABLES, EMBEDDING_FACTOR, PROJECTION_COUNT};
 use crate::memory_checksum::sum_parts;
 use crate::prg::{Cipher, context, derive_bytes};
 use crate::{Catalog, TILE_ROWS};
@@ -18,8 +19,10 @@ const WEIGHTS: [i32; 8] = [0, 0, 1, 1, 1, -1, -1, -1];
 /// The rows in which the range check tests all lanes. It tests the activity lane in every row.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckedRows {
-    /// Every row of the catalog.
+    /// Every row of the catalog, each with signs of its own.
     All,
+    /// Every row of the catalog, in cells, which takes a third less time. Below 65,536 rows it is the same as [`Self::All`].
+    AllInCells,
     /// A secret sample of one row in 128, and some public rows.
     Sampled {
         /// In any order. Duplicates and rows beyond the catalog are ignored.
@@ -37,6 +40,10 @@ pub struct RangeChallenge {
     pub(super) limits: Option<RangeLimits>,
     /// Sorted. `None` if every row is checked.
     public_positions: Option<Vec<u32>>,
+    /// `None` unless the check has limits and sums cells.
+    pub(super) cell_shape: Option<CellShape>,
+    /// Only with a `cell_shape`.
+    pub(super) groupings: Option<Box<Groupings>>,
     cipher: Cipher,
     pub(super) weights: Box<ProjectionWeights>,
     /// Added to both shares of each projection, so that a phone cannot choose their carries.
@@ -52,17 +59,22 @@ mod stream {
     pub(super) const ROW_SECRETS: u64 = 2;
     pub(super) const WEIGHTS: u64 = 3;
     pub(super) const OFFSETS: u64 = 4;
+    pub(super) const CELL_SIGNS: u64 = 5;
+    pub(super) const GROUPINGS: u64 = 6;
 }
 
 impl RangeChallenge {
     /// Derives a challenge from the operators' shared `secret`. Without `limits`, every upload is in range.
     pub fn new(catalog: &Catalog, secret: &[u8; 32], limits: Option<RangeLimits>, checked_rows: &CheckedRows) -> Self {
         let public_positions = match checked_rows {
-            CheckedRows::All => None,
+            CheckedRows::All | CheckedRows::AllInCells => None,
             CheckedRows::Sampled { public_rows } => Some(list_sorted_positions(catalog, public_rows)),
         };
         let (mut seed, bounds) = ([0; 32], limits.map_or([u32::MAX; 4], |limits| limits.list_bounds()));
-        let positions = public_positions.as_deref().unwrap_or(&[u32::MAX]);
+        let cell_shape =
+            CellShape::from_catalog(catalog).filter(|_| limits.is_some() && *checked_rows == CheckedRows::AllInCells);
+        let every_position = [u32::MAX - u32::from(cell_shape.is_some())];
+        let positions = public_positions.as_deref().unwrap_or(&every_position);
         derive_bytes(
             context::RANGE_SEED,
             &[secret, bytemuck::bytes_of(&bounds), bytemuck::cast_slice(positions)],
@@ -76,8 +88,21 @@ impl RangeChallenge {
             *weight = WEIGHTS[usize::from(byte) % WEIGHTS.len()] as u32;
         }
         let offsets = cipher.read_stream(stream::OFFSETS, 0..PROJECTION_COUNT);
+        let groupings = cell_shape
+            .map(|_| sort_groupings(&cipher.read_stream(stream::GROUPINGS, 0..GROUPING_COUNT * CELL_BUCKETS)));
         let catalog = catalog.clone();
-        let challenge = Self { catalog, seed, limits, public_positions, cipher, weights, offsets, checksum: 0 };
+        let challenge = Self {
+            catalog,
+            seed,
+            limits,
+            public_positions,
+            cell_shape,
+            groupings,
+            cipher,
+            weights,
+            offsets,
+            checksum: 0,
+        };
         Self { checksum: challenge.compute_checksum(), ..challenge }
     }
 
@@ -97,6 +122,10 @@ impl RangeChallenge {
             &self.seed[..],
             &[self.limits.is_some().into(), self.public_positions.is_some().into()],
             bytemuck::cast_slice(self.public_positions.as_deref().unwrap_or_default()),
+            bytemuck::bytes_of(
+                &self.cell_shape.map_or([0; 2], |shape| [shape.run_length, shape.embedding_factor as usize]),
+            ),
+            self.groupings.as_deref().map_or(&[], |groupings| groupings.as_flattened()),
             // One block depends on all round keys.
             &self.cipher.read_stream::<u8>(stream::OFFSETS, 0..16),
             bytemuck::bytes_of(&*self.weights),
@@ -119,6 +148,24 @@ impl RangeChallenge {
 
     pub(crate) fn has_limits(&self) -> bool {
         self.limits.is_some()
+    }
+
+    /// Returns the number of positions in a run, if the check sums cells.
+    pub(crate) fn get_run_length(&self) -> Option<usize> {
+        self.cell_shape.map(|shape| shape.run_length)
+    }
+
+    pub(crate) fn derive_cell_signs(&self, run: usize) -> Box<CellSigns> {
+        let mut signs: Box<CellSigns> = Box::new(bytemuck::Zeroable::zeroed());
+        let words = signs.as_flattened_mut().as_flattened_mut();
+        let indices = run * words.len()..(run + 1) * words.len();
+        words.copy_from_slice(&self.cipher.read_stream(stream::CELL_SIGNS, indices));
+        signs
+    }
+
+    /// Returns the bound on a projection of embeddings, in multiples of a row's norm.
+    pub(super) fn get_embedding_factor(&self) -> u32 {
+        self.cell_shape.map_or(EMBEDDING_FACTOR, |shape| shape.embedding_factor)
     }
 
     pub(crate) fn get_row_count(&self) -> usize {

@@ -71,6 +71,7 @@ enum Domain {
 pub(crate) struct ComparisonInputs {
     is_leader: bool,
     limits: Option<RangeLimits>,
+    embedding_factor: u32,
     fingerprint: [u8; 16],
     upload_secret: [u8; 32],
     transfer_seed: TransferSeed,
@@ -85,6 +86,7 @@ impl ComparisonInputs {
         Self {
             is_leader,
             limits: challenge.limits,
+            embedding_factor: challenge.get_embedding_factor(),
             fingerprint: challenge.get_fingerprint(),
             upload_secret,
             transfer_seed: derive_transfer_seed(key.leaf_nonce, key.root),
@@ -98,13 +100,20 @@ impl Comparison {
         inputs: &ComparisonInputs,
         Projections { values: mut quotients, zero_sums }: Projections,
     ) -> Self {
-        let ComparisonInputs { is_leader, limits, fingerprint, upload_secret, transfer_seed, key_offsets } =
-            inputs.clone();
+        let ComparisonInputs {
+            is_leader,
+            limits,
+            embedding_factor,
+            fingerprint,
+            upload_secret,
+            transfer_seed,
+            key_offsets,
+        } = inputs.clone();
         let (mut zero_tag, mut previous_quotients) = (0_u32, Vec::new());
         if let Some(limits) = limits {
             let inputs = [&upload_secret, bytemuck::cast_slice(&zero_sums)];
             derive_bytes(context::ZERO_TAG, &inputs, bytemuck::bytes_of_mut(&mut zero_tag));
-            for (value, interval) in quotients.iter_mut().zip(limits.list_intervals()) {
+            for (value, interval) in quotients.iter_mut().zip(limits.list_intervals(embedding_factor)) {
                 *value = interval.compute_quotient(value.wrapping_sub(if is_leader { interval.start } else { 0 }));
                 previous_quotients.extend(is_leader.then(|| interval.decrement_quotient(*value)));
             }

@@ -3,7 +3,7 @@
 //! An upload has at most [`MAX_ROWS`](crate::MAX_ROWS) rows, which are independent of the secret buckets, signs and offsets.
 //! The offset makes a projection that is `e` outside an interval of length `l` fail with probability at most `e / l`. So the
 //! mean excess over the three factors below bounds the chance that an honest upload is rejected: 2^-65, or 2^-43 in a round of
-//! [`RangeLimits::MAX_ROUND_SIZE`]. The tests of this module evaluate the bounds.
+//! [`RangeLimits::MAX_ROUND_SIZE`]. The tests of this module evaluate the bounds. [Cells](super::cells) have their own.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -32,7 +32,7 @@ pub(crate) const EMBEDDING_BUCKETS: usize = 16;
 pub(crate) const BUCKET_PROJECTIONS: usize = 9;
 /// A Chernoff bound. For any weights of magnitude at most 1, the signs make the projection of a row of norm 1
 /// sub-Gaussian, so its term has the moment-generating function `1 + (exp(t^2 / 2) - 1) / EMBEDDING_BUCKETS` at most.
-const EMBEDDING_FACTOR: u32 = 56;
+pub(super) const EMBEDDING_FACTOR: u32 = 56;
 
 const ACTIVITY_PROJECTIONS: usize = ACTIVITY_TABLES * ACTIVITY_BUCKETS;
 /// For each of the bias and the count.
@@ -80,14 +80,14 @@ impl RangeLimits {
     }
 
     /// Returns the interval of each projection, in the order of [`BucketSums::project`](super::buckets::BucketSums).
-    pub(super) fn list_intervals(&self) -> Vec<Interval> {
+    pub(super) fn list_intervals(&self, embedding_factor: u32) -> Vec<Interval> {
         let [embedding_norm, bias, count, activity] = self.list_bounds();
         let create_symmetric = |bound: u32| Interval::new(bound.wrapping_neg(), 2 * bound);
         let runs = [
             (Interval::new(0, ACTIVITY_FACTOR * activity), ACTIVITY_PROJECTIONS),
             (create_symmetric(SCALAR_FACTOR * bias), SCALAR_PROJECTIONS),
             (create_symmetric(SCALAR_FACTOR * count), SCALAR_PROJECTIONS),
-            (create_symmetric(EMBEDDING_FACTOR * embedding_norm), EMBEDDING_PROJECTIONS),
+            (create_symmetric(embedding_factor * embedding_norm), EMBEDDING_PROJECTIONS),
         ];
         runs.into_iter().flat_map(|(interval, count)| std::iter::repeat_n(interval, count)).collect()
     }
@@ -123,7 +123,7 @@ impl Interval {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::MAX_ROWS;
 
@@ -143,17 +143,22 @@ mod tests {
         projection_count as f64 * mean_excess / f64::from(2 * factor)
     }
 
-    #[test]
-    fn the_largest_round_rejects_an_honest_upload_with_probability_below_2_to_the_minus_43() {
+    /// Bounds the chance that a projection of an honest upload's activities, biases or counts fails.
+    pub(in crate::range) fn bound_scalar_failures() -> f64 {
         let bound_tail = |load: u32| {
             let terms = (0..=load).map(|k| f64::from(MAX_ROWS as u32 - k) / f64::from(k + 1) / ACTIVITY_BUCKETS as f64);
             terms.product::<f64>()
         };
         let mean_excess: f64 = (ACTIVITY_FACTOR..MAX_ROWS as u32).map(bound_tail).sum();
+        ACTIVITY_PROJECTIONS as f64 * mean_excess / f64::from(ACTIVITY_FACTOR)
+            + bound_symmetric_failure(2 * SCALAR_PROJECTIONS, SCALAR_BUCKETS, SCALAR_FACTOR, f64::cosh)
+    }
+
+    #[test]
+    fn the_largest_round_rejects_an_honest_upload_with_probability_below_2_to_the_minus_43() {
         let get_gaussian_moment = |t: f64| (t * t / 2.0).exp();
         let probabilities = [
-            ACTIVITY_PROJECTIONS as f64 * mean_excess / f64::from(ACTIVITY_FACTOR),
-            bound_symmetric_failure(2 * SCALAR_PROJECTIONS, SCALAR_BUCKETS, SCALAR_FACTOR, f64::cosh),
+            bound_scalar_failures(),
             bound_symmetric_failure(EMBEDDING_PROJECTIONS, EMBEDDING_BUCKETS, EMBEDDING_FACTOR, get_gaussian_moment),
         ];
         let round_probability = f64::from(RangeLimits::MAX_ROUND_SIZE) * probabilities.iter().sum::<f64>();

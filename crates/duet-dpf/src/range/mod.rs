@@ -4,6 +4,7 @@
 //! operators then test privately that all quotients differ by 0 or 1. `docs/reference/range-check.md` is the specification.
 
 mod buckets;
+mod cells;
 mod challenge;
 mod comparison;
 mod limits;
@@ -13,7 +14,8 @@ mod transfers;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(crate) use self::buckets::{BucketSums, RowSecret};
+pub(crate) use self::buckets::{BucketSums, RowSecret, add_lanes};
+pub(crate) use self::cells::{CELL_BUCKETS, CELL_TABLES, CellSigns};
 pub use self::challenge::{CheckedRows, RangeChallenge};
 pub(crate) use self::comparison::{Comparison, ComparisonInputs};
 pub use self::comparison::{RangeAnswer, RangeChoices};

@@ -12,7 +12,7 @@ impl RangeChallenge {
     /// Returns the verdict of the operators on a key with `rows`.
     ///
     /// A projection just outside its interval passes for some shares, which `rng` supplies. Rows within the limits are
-    /// valid without a projection, although the operators reject them with probability up to 2^-65.
+    /// valid without a projection, although the operators reject them with probability up to 2^-62.
     pub fn check_rows(&self, rows: &[(u32, Row)], rng: &mut impl Rng) -> Verdict {
         let mut indices = Vec::from_iter(rows.iter().map(|(row, _)| *row));
         indices.sort_unstable();
@@ -28,8 +28,8 @@ impl RangeChallenge {
 
     fn test_projections(&self, rows: &[(u32, Row)], rng: &mut dyn Rng) -> bool {
         let sums = self.sum_rows(rows);
-        let intervals = self.limits.map_or(Vec::new(), |limits| limits.list_intervals());
-        let mut projections = intervals.iter().zip(sums.project(&self.weights)).zip(&self.offsets);
+        let intervals = self.limits.map_or(Vec::new(), |limits| limits.list_intervals(self.get_embedding_factor()));
+        let mut projections = intervals.iter().zip(sums.project(self)).zip(&self.offsets);
         sums.list_zero_sums().iter().all(|&sum| sum == 0)
             && projections.all(|((interval, projection), offset)| {
                 let helper_share = rng.random::<u32>().wrapping_add(*offset);
@@ -49,14 +49,25 @@ impl RangeChallenge {
                 let bucket = (usize::from(first_bucket) + positions.start % ACTIVITY_RUN_LENGTH) % table.len();
                 add_lanes(&mut table[bucket..][..1], &lanes[EMBEDDING_LANE_COUNT + 2..]);
             }
-            for (_, secret) in self.list_checked_positions(positions) {
-                let signed_lanes: [u32; LANE_COUNT] =
-                    std::array::from_fn(|lane| match secret.get_signs(lane / 32) >> (lane % 32) & 1 {
+            for (position, secret) in self.list_checked_positions(positions) {
+                let apply_signs = |signs: [u32; 3]| -> [u32; LANE_COUNT] {
+                    std::array::from_fn(|lane| match signs[lane / 32] >> (lane % 32) & 1 {
                         0 => lanes[lane],
                         _ => lanes[lane].wrapping_neg(),
-                    });
-                for (index, table) in sums.embeddings.iter_mut().enumerate() {
-                    add_lanes(&mut table[secret.get_embedding_bucket(index)], &signed_lanes);
+                    })
+                };
+                let signed_lanes = apply_signs([0, 1, 2].map(|index| secret.get_signs(index)));
+                if let Some(run_length) = self.get_run_length() {
+                    let signs = self.derive_cell_signs(position / run_length);
+                    for (index, table) in sums.cell_tables.iter_mut().enumerate() {
+                        let bucket = secret.get_scalar_bucket(index);
+                        let [lower, upper] = signs[index][bucket];
+                        add_lanes(&mut table[bucket], &apply_signs([lower, upper, 0]));
+                    }
+                } else {
+                    for (index, table) in sums.embeddings.iter_mut().enumerate() {
+                        add_lanes(&mut table[secret.get_embedding_bucket(index)], &signed_lanes);
+                    }
                 }
                 for (index, table) in sums.scalars.iter_mut().enumerate() {
                     add_lanes(&mut table[secret.get_scalar_bucket(index)], &signed_lanes[EMBEDDING_LANE_COUNT..]);
@@ -89,8 +100,10 @@ mod tests {
             assert!(limits.contains_row(&lanes));
             let first_row = rng.random_range(0..69_000);
             let rows = Vec::from_iter((first_row..).take(MAX_ROWS).map(|row| (row, lanes)));
-            let challenge = RangeChallenge::new(&catalog, &rng.random(), Some(limits), &CheckedRows::All);
-            assert!(challenge.test_projections(&rows, rng), "case={case} {limits:?}");
+            for checked_rows in [CheckedRows::All, CheckedRows::AllInCells] {
+                let challenge = RangeChallenge::new(&catalog, &rng.random(), Some(limits), &checked_rows);
+                assert!(challenge.test_projections(&rows, rng), "case={case} {limits:?} {checked_rows:?}");
+            }
         }
     }
 }

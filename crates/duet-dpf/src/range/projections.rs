@@ -16,7 +16,7 @@ pub(crate) struct Projections {
 impl Projections {
     /// The terms of exactly one range must have `includes_offsets`.
     pub(crate) fn new(challenge: &RangeChallenge, sums: &BucketSums, includes_offsets: bool) -> Self {
-        let mut values = sums.project(&challenge.weights);
+        let mut values = sums.project(challenge);
         if includes_offsets {
             add_lanes(&mut values, &challenge.offsets);
         }

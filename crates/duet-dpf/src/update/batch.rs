@@ -9,7 +9,7 @@ use crate::blocks::AlignedBlocks;
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::{
     AddPendingLeaves, CheckedLeaf, Chunk, ChunkCheck, ChunkSecrets, EvaluateChunk, GroupFormat, MAX_SUBTREE_LEAVES,
-    PackKeys, RangeSums,
+    PackKeys, PlaneOrder, RangeSums, plan_runs,
 };
 use crate::memory_checksum::sum_words;
 use crate::partial_check::{RangeTerms, derive_key_id};
@@ -44,7 +44,8 @@ pub(super) struct Batch<'a> {
 /// What the checks of a batch need.
 pub(super) struct BatchChallenges<'a> {
     pub(super) sparsity: &'a Challenge,
-    /// For each key of each group. Keys with the same one are adjacent, unless it has no limits.
+    /// For each key of each group. Keys with the same one are adjacent, unless it has no limits. Keys whose
+    /// challenges have cells come first, and share no group with others.
     pub(super) ranges: Vec<&'a [&'a RangeChallenge]>,
     pub(super) tree_index: &'a TreeIndex,
 }
@@ -66,7 +67,7 @@ struct PartialSums {
 
 impl Batch<'_> {
     pub(super) fn accumulate(mut self) -> Result<(), Error> {
-        self.evaluate_chunks(|kernel, backend| backend.run_kernel(kernel), |_| {})?;
+        self.evaluate_chunks(|_| PlaneOrder::Skewed, |kernel, backend| backend.run_kernel(kernel), |_| {})?;
         self.verify_keys()
     }
 
@@ -74,6 +75,15 @@ impl Batch<'_> {
     pub(super) fn check_keys(mut self, challenges: &BatchChallenges) -> Result<Vec<PartialCheck>, Error> {
         let (buffers, group_size, group_count) = (self.buffers, self.format.get_key_count(), self.groups.len());
         let range_tasks = challenges.list_range_tasks();
+        let find_task = |group: usize, challenge: &RangeChallenge| {
+            range_tasks.iter().position(|task| task.0 == group && std::ptr::eq(task.1, challenge))
+        };
+        let list_key_tasks = |(group, ranges): (usize, &&[&RangeChallenge])| -> Option<Vec<usize>> {
+            ranges.iter().map(|range| range.get_run_length().and(find_task(group, range))).collect()
+        };
+        let key_tasks = Vec::from_iter(challenges.ranges.iter().enumerate().map_while(list_key_tasks));
+        let get_plane_order =
+            |group: usize| if group < key_tasks.len() { PlaneOrder::ByKey } else { PlaneOrder::Skewed };
         let (backend, format, partial_sums) = (self.backend, self.format, Pool::<PartialSums>::default());
         let check_chunk = |kernel: EvaluateChunk, backend: Backend| {
             let secrets = challenges.list_chunk_secrets(&range_tasks, kernel.chunk);
@@ -81,7 +91,7 @@ impl Batch<'_> {
                 if leaf_sums.is_empty() {
                     (*leaf_sums, *range_sums) =
                         (vec![[0; 2]; group_count * group_size], buffers.range_sums.take_value());
-                    range_sums.reset(range_tasks.iter().map(|&(group, _)| group), group_size);
+                    range_sums.reset(range_tasks.iter().map(|&(group, _)| group), group_size, key_tasks.len());
                 }
                 let (weights, chunk) = (challenges.sparsity.get_weight_pairs(kernel.chunk.first_leaf), kernel.chunk);
                 let secrets = secrets.iter().flat_map(|(count, secrets)| vec![secrets; *count]).collect();
@@ -90,13 +100,14 @@ impl Batch<'_> {
                     leaf_sums,
                     secrets,
                     range_sums,
+                    key_tasks: &key_tasks,
                     activities: activities.reserve(MAX_SUBTREE_LEAVES),
                 });
                 backend.run_kernel(EvaluateChunk { check, ..kernel });
                 *input_sums = add_sums(*input_sums, challenges.sum_chunk_inputs(chunk));
             });
         };
-        let partial_sums = self.evaluate_chunks(check_chunk, |groups| {
+        let partial_sums = self.evaluate_chunks(get_plane_order, check_chunk, |groups| {
             let mut parts = partial_sums.take_all_values();
             parts
                 .par_iter_mut()
@@ -105,7 +116,7 @@ impl Batch<'_> {
         })?;
         let start_check = |group: usize, index: usize, key: &UpdateKey| {
             let (mut leaf_sums, challenge) = ([0; 2], challenges.ranges[group][index]);
-            let task = range_tasks.iter().position(|task| task.0 == group && std::ptr::eq(task.1, challenge));
+            let task = find_task(group, challenge);
             let mut sums = task.map(|_| BucketSums::zeroed());
             for part in &partial_sums {
                 leaf_sums = [0, 1].map(|half| leaf_sums[half] ^ part.leaf_sums[group * group_size + index][half]);
@@ -147,6 +158,7 @@ impl Batch<'_> {
     /// they or a chunk have changed.
     fn evaluate_chunks<T>(
         &mut self,
+        get_plane_order: impl Fn(usize) -> PlaneOrder + Sync,
         run_kernel: impl Fn(EvaluateChunk, Backend) + Sync,
         finish_pass: impl FnOnce(&[Block]) -> T,
     ) -> Result<T, Error> {
@@ -154,12 +166,13 @@ impl Batch<'_> {
         let (chunks, group_count) = (std::mem::take(&mut self.chunks), self.groups.len());
         buffers.packed_keys.lend_value(|memory| {
             let groups = memory.reserve(format.count_batch_blocks(group_count * format.get_key_count()));
-            let checksums =
-                groups.par_chunks_mut(format.count_group_blocks()).zip(&self.groups).map(|(group, keys)| {
+            let checksums = groups.par_chunks_mut(format.count_group_blocks()).zip(&self.groups).enumerate().map(
+                |(index, (group, keys))| {
                     let keys = &Vec::from_iter(keys.iter().map(|key| key.get_parts()));
-                    backend.run_kernel(PackKeys { format, keys, group });
+                    backend.run_kernel(PackKeys { format, keys, plane_order: get_plane_order(index), group });
                     sum_words(bytemuck::cast_slice(group))
-                });
+                },
+            );
             let checksums: Vec<u64> = checksums.collect();
             let next_chunks = Vec::from_iter(chunks.iter().cycle().skip(1).take(chunks.len()).map(|(chunk, _)| *chunk));
             chunks.into_par_iter().zip(next_chunks).with_max_len(MAX_TASK_CHUNKS).try_for_each(
@@ -222,9 +235,11 @@ impl BatchChallenges<'_> {
         let create_leaf = |(position, secret): (usize, _)| {
             CheckedLeaf::new(position - chunk.first_leaf, candidates[position - chunk.first_leaf], secret)
         };
-        let derive_secrets = |challenge: &RangeChallenge| ChunkSecrets {
-            first_buckets: challenge.list_first_buckets(positions.clone()),
-            checked_leaves: challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf).collect(),
+        let derive_secrets = |challenge: &RangeChallenge| {
+            let checked_leaves =
+                Vec::from_iter(challenge.list_checked_positions(positions.clone()).into_iter().map(create_leaf));
+            let runs = plan_runs(challenge, chunk, &checked_leaves);
+            ChunkSecrets { first_buckets: challenge.list_first_buckets(positions.clone()), checked_leaves, runs }
         };
         tasks.chunk_by(|a, b| std::ptr::eq(a.1, b.1)).map(|run| (run.len(), derive_secrets(run[0].1))).collect()
     }

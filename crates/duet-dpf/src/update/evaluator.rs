@@ -162,9 +162,15 @@ impl Evaluator {
         layout.verify_source()?;
         let (backend, format, buffers) = (self.backend, &self.create_format(), &self.buffers);
         let mut order = Vec::from_iter(0..keys.len());
-        order.sort_by_key(|&index| keys[index].1.has_limits().then_some(std::ptr::from_ref(keys[index].1)));
+        let lacks_cells = |index: usize| keys[index].1.get_run_length().is_none();
+        order.sort_by_key(|&index| {
+            (lacks_cells(index), keys[index].1.has_limits().then_some(std::ptr::from_ref(keys[index].1)))
+        });
+        let groups = order
+            .chunk_by(|&a, &b| lacks_cells(a) == lacks_cells(b))
+            .flat_map(|run| run.chunks(format.get_key_count()));
         let groups: Vec<(Vec<&UpdateKey>, Vec<&RangeChallenge>)> =
-            order.chunks(format.get_key_count()).map(|group| group.iter().map(|&index| keys[index]).unzip()).collect();
+            groups.map(|group| group.iter().map(|&index| keys[index]).unzip()).collect();
         let tree_index = self.get_tree_index();
         let check_batch = |groups: &[(Vec<&UpdateKey>, Vec<&RangeChallenge>)]| {
             let (groups, ranges) = groups.iter().map(|(keys, ranges)| (keys.as_slice(), ranges.as_slice())).unzip();

@@ -1,5 +1,6 @@
 //! Tests of the public interface. Every random input derives from a fixed seed.
 
+mod cells;
 mod compact;
 mod decoding;
 mod evaluation;

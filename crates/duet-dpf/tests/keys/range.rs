@@ -16,7 +16,7 @@ fn backends_match_the_reference_for_each_catalog_size() {
     for row_count in [1, 7, 9, 31, 33, 301, 2047, 2049, 4099, 65_537] {
         let mut fixture = Fixture::new(row_count);
         let checked_rows = [
-            CheckedRows::All,
+            if row_count == 301 { CheckedRows::AllInCells } else { CheckedRows::All },
             CheckedRows::Sampled { public_rows: fixture.sample_rows().into_iter().step_by(3).collect() },
         ];
         compare_messages(&mut fixture, &checked_rows, 2);
@@ -273,11 +273,11 @@ fn create_sample() -> CheckedRows {
     CheckedRows::Sampled { public_rows: vec![PUBLIC_ROW + 1, PUBLIC_ROW, PUBLIC_ROW] }
 }
 
-fn create_challenge(fixture: &mut Fixture, checked_rows: &CheckedRows) -> RangeChallenge {
+pub fn create_challenge(fixture: &mut Fixture, checked_rows: &CheckedRows) -> RangeChallenge {
     RangeChallenge::new(&fixture.catalog, &fixture.rng.random(), Some(LIMITS), checked_rows)
 }
 
-fn create_row(row: u32, lanes: std::ops::Range<usize>, value: i32) -> (u32, Row) {
+pub fn create_row(row: u32, lanes: std::ops::Range<usize>, value: i32) -> (u32, Row) {
     (row, std::array::from_fn(|lane| if lanes.contains(&lane) { value } else { 0 }))
 }
 
@@ -309,7 +309,7 @@ pub fn decide_verdict(
 
 /// Compares both messages for `upload_count` uploads, which take turns among one challenge for each of `checked_rows`.
 /// Each back end runs with an accumulator of mixed widths on 3 threads, and without one.
-fn compare_messages(fixture: &mut Fixture, checked_rows: &[CheckedRows], upload_count: usize) {
+pub fn compare_messages(fixture: &mut Fixture, checked_rows: &[CheckedRows], upload_count: usize) {
     let secrets: Vec<[u8; 32]> = checked_rows.iter().map(|_| fixture.rng.random()).collect();
     let create_challenge = |(secret, rows)| RangeChallenge::new(&fixture.catalog, secret, Some(LIMITS), rows);
     let challenges = Vec::from_iter(secrets.iter().zip(checked_rows).map(create_challenge));

@@ -49,8 +49,13 @@ fn the_totals_and_checks_of_any_ranges_equal_those_of_the_catalog() {
         let mut fixture = Fixture::with_sections(row_count, section_rows);
         let (whole, shares) = (fixture.build_fastest_evaluator(), fixture.generate_random_update());
         let sample = CheckedRows::Sampled { public_rows: fixture.sample_rows() };
-        let challenges = [(Some(LIMITS), &sample), (Some(LIMITS), &CheckedRows::All), (None, &sample)]
-            .map(|(limits, rows)| RangeChallenge::new(&fixture.catalog, &fixture.rng.random(), limits, rows));
+        let challenges = [
+            (Some(LIMITS), &sample),
+            (Some(LIMITS), &CheckedRows::All),
+            (Some(LIMITS), &CheckedRows::AllInCells),
+            (None, &sample),
+        ]
+        .map(|(limits, rows)| RangeChallenge::new(&fixture.catalog, &fixture.rng.random(), limits, rows));
         for (party, probability) in PARTIES.into_iter().zip([1.0, 0.5]) {
             let (key, verify_key) = (fixture.decode_update(party, &shares), fixture.rng.random());
             let root = &shares.secret_share(party)[..16];

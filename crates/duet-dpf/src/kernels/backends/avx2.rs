@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_mut};
+use bytemuck::{cast, cast_mut, cast_ref};
 
 use super::{define_backend, intrinsic_methods, sse};
 use crate::kernels::fetch::NibbleTables;
@@ -17,6 +17,7 @@ impl Vector for Avx2 {
     intrinsic_methods! {
         fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn splat(block: Block) -> Self { Self(_mm256_broadcastsi128_si256(cast(block))) }
+        fn splat_from(block: &Block) -> Self { Self(_mm256_broadcastsi128_si256(*cast_ref(block))) }
         fn store_block(self, index: usize, destination: &mut Block) {
             *cast_mut(destination) = cast::<_, [__m128i; 2]>(self)[index];
         }

@@ -4,11 +4,11 @@ mod gfni;
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_mut};
+use bytemuck::{cast, cast_mut, cast_ref};
 
 use super::{define_backend, intrinsic_methods, sse};
 use crate::kernels::AddProducts;
-use crate::kernels::vector::Vector;
+use crate::kernels::vector::{JOINED_LANES, SIDE_BLOCKS, Vector};
 use crate::prg::Block;
 
 define_backend!(
@@ -16,6 +16,16 @@ define_backend!(
     is_x86_feature_detected,
     ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "vaes", "pclmulqdq", "vpclmulqdq", "gfni", "bmi2"]
 );
+
+/// For each byte of the result of [`Vector::join_planes`], its offset in the planes.
+const JOINED_BYTES: [u8; 4 * JOINED_LANES.len()] = {
+    let (mut offsets, mut index) = ([0; 4 * JOINED_LANES.len()], 0);
+    while index < offsets.len() {
+        offsets[index] = (index % 4 * JOINED_LANES.len()) as u8 + JOINED_LANES[index / 4] as u8;
+        index += 1;
+    }
+    offsets
+};
 
 impl Vector for Avx512 {
     const REGISTER_COUNT: usize = 32;
@@ -25,10 +35,12 @@ impl Vector for Avx512 {
         fn run_step(step: impl FnOnce()) { run_with_features(step) }
         fn add_matrix_products(kernel: AddProducts) { gfni::add_matrix_products(kernel) }
         fn splat(block: Block) -> Self { Self(_mm512_broadcast_i32x4(cast(block))) }
+        fn splat_from(block: &Block) -> Self { Self(_mm512_broadcast_i32x4(*cast_ref(block))) }
         fn splat_pair(blocks: &[Block; 2]) -> Self { Self(_mm512_broadcast_i64x4(cast(*blocks))) }
         fn store_block(self, index: usize, destination: &mut Block) {
             *cast_mut(destination) = cast::<_, [__m128i; 4]>(self)[index];
         }
+        fn store_pair(self, destination: &mut [Block; 2]) { *destination = cast(_mm512_castsi512_si256(self.0)) }
 
         fn pin(self) -> Self { Self(pin_register(self.0)) }
         fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
@@ -85,6 +97,12 @@ impl Vector for Avx512 {
             [Self(_mm512_mask_blend_epi64(0xcc, a, b)), Self(_mm512_permutex2var_epi64(a, indices, b))]
         }
         fn swap_blocks(self) -> Self { Self(_mm512_shuffle_i64x2::<0xb1>(self.0, self.0)) }
+        fn join_planes(planes: &[Self]) -> [Self; SIDE_BLOCKS] {
+            let (mut lanes, offsets) = ([planes[0]; SIDE_BLOCKS], cast::<_, [Self; 2]>(JOINED_BYTES));
+            lanes[0] = Self(_mm512_permutex2var_epi8(planes[0].0, offsets[0].0, planes[1].0));
+            lanes[1] = Self(_mm512_permutex2var_epi8(planes[0].0, offsets[1].0, planes[1].0));
+            lanes
+        }
 
         fn prefetch_line(address: *const u8) { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }

@@ -141,7 +141,23 @@ impl<'a, V: Vector> Source<'a, V> {
 
     #[inline(always)]
     pub(crate) fn read_state(&self, entry: &Entry) -> V {
-        locate_vectors(self.states, entry.state)[0]
+        *self.get_state(entry)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_state(&self, entry: &Entry) -> &'a V {
+        &locate_vectors(self.states, entry.state)[0]
+    }
+
+    /// Returns the word of `entry` in each table.
+    #[inline(always)]
+    pub(super) fn get_words(&self, entry: &Entry) -> [&'a [V; LEAF_BLOCKS]; TABLE_COUNT] {
+        let mut words = [locate_vectors(self.words, 0); TABLE_COUNT];
+        for table in 0..TABLE_COUNT {
+            // SAFETY: a reference is valid for reads. The compiler would scale plain offsets in a vector, which is slower.
+            words[table] = locate_vectors(self.words, unsafe { std::ptr::read_volatile(&entry.words[table]) });
+        }
+        words
     }
 
     /// The corrections enter through the last round key, like the feed-forward of the state. Each output has one term for
@@ -217,12 +233,7 @@ struct Corrections<'a, V, const BLOCKS: usize, const CONTROL_BITS: usize> {
 impl<'a, V: Vector, const BLOCKS: usize, const CONTROL_BITS: usize> Corrections<'a, V, BLOCKS, CONTROL_BITS> {
     #[inline(always)]
     fn new(source: &Source<'a, V>, entry: &Entry, blocks: [usize; BLOCKS]) -> Self {
-        let mut words = [locate_vectors(source.words, 0); TABLE_COUNT];
-        for table in 0..TABLE_COUNT {
-            // SAFETY: a reference is valid for reads. The compiler would scale plain offsets in a vector, which is slower.
-            words[table] = locate_vectors(source.words, unsafe { std::ptr::read_volatile(&entry.words[table]) });
-        }
-        let state = source.read_state(entry);
+        let (words, state) = (source.get_words(entry), source.read_state(entry));
         // The payloads of a leaf's first term already contain the last round key.
         let key = if CONTROL_BITS == GRAPH_COUNT {
             state

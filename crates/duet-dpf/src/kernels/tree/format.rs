@@ -1,13 +1,14 @@
 //! The order of a packed group's vectors: the ciphers, the top states, the words of each level, and those of the leaves.
 
 use super::expand::{GroupCipher, Source, WINDOW_VECTORS};
+use super::expand_key::KeySource;
 use crate::fetch::SELECTION_BLOCKS;
 use crate::kernels::vector::MAX_WIDTH;
 use crate::kernels::{Kernel, Vector};
 use crate::prg::Block;
 use crate::slots::SLOT_COUNT;
 use crate::tree::{Arity, Shape};
-use crate::update::LEAF_BLOCKS;
+use crate::update::{HEAD_BLOCK, LEAF_BLOCKS};
 use crate::{Backend, Catalog};
 
 /// The node cipher and the leaf cipher.
@@ -90,6 +91,19 @@ impl<'a> GroupFormat<'a> {
             states: if level == 0 { top_states } else { states }.first_chunk().expect("states is a whole window"),
             words: group[self.word_offsets[level]..].first_chunk().expect("a window follows the last group"),
         }
+    }
+
+    /// Returns the source of the planes of `key` in `group`, whose leaves have `states`.
+    #[inline(always)]
+    pub(in crate::kernels) fn create_key_source<'b, V: Vector>(
+        &self,
+        group: &'b [V],
+        key: usize,
+        states: &'b [V],
+    ) -> KeySource<'b, V> {
+        let first_vector = self.word_offsets[self.get_leaf_level()] + key * HEAD_BLOCK / V::WIDTH;
+        let words = group[first_vector..].first_chunk().expect("a window follows the last group");
+        KeySource::new(Source { words, ..self.create_source(group, self.get_leaf_level(), states) }, key)
     }
 }
 

@@ -5,6 +5,7 @@
 //! `journal/narrow-evaluation.md` and `journal/zen3-kernels.md` have the measurements behind the structure and the sizes.
 
 mod expand;
+mod expand_key;
 mod format;
 mod pack;
 mod plan;
@@ -12,10 +13,11 @@ mod prefetch;
 
 pub(crate) use self::expand::Entry;
 pub(super) use self::expand::{GROUP_VECTORS, Source, WINDOW_VECTORS};
+pub(super) use self::expand_key::{InterleavedWork, KeySource, Planes, for_each_vector};
 pub(crate) use self::format::{GroupFormat, KeyKind};
-pub(crate) use self::pack::{KeyParts, PackKeys};
+pub(crate) use self::pack::{KeyParts, PackKeys, PlaneOrder};
 pub(crate) use self::plan::{Subtree, SubtreePlanner, pad_entries};
-pub(super) use self::prefetch::Prefetcher;
+pub(super) use self::prefetch::{PlanePrefetcher, Prefetcher};
 use super::Vector;
 use crate::huge_pages::MappedBlocks;
 use crate::tree::Arity;

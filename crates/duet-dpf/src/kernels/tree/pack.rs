@@ -4,12 +4,12 @@ use super::expand::GroupCipher;
 use super::format::{CIPHER_VECTORS, GroupFormat, KeyKind};
 use crate::Party;
 use crate::fetch::{SELECTION_BLOCKS, SELECTION_BYTES};
-use crate::kernels::vector::MAX_WIDTH;
+use crate::kernels::vector::{MAX_WIDTH, SIDE_BLOCKS};
 use crate::kernels::{Kernel, Vector};
 use crate::prg::{BLOCK_BYTES, Block, Nonce, ROUND_COUNT, RoundKeys, Seed, context, derive_round_keys, get_counter};
 use crate::slots::TABLE_SIZE;
 use crate::tree::{Arity, decode_top_states, decode_word};
-use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES};
+use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, PAYLOAD_BYTES, PLANE_BLOCKS};
 
 /// After a zero first key, these round keys encrypt zero to zero, because the S-box maps 0 to 0x63.
 const ABSENT_ROUND_KEY: Block = Block::from_le_bytes([0x63; BLOCK_BYTES]);
@@ -26,12 +26,30 @@ pub(crate) struct KeyParts<'a> {
     pub(crate) is_version_2: bool,
 }
 
+/// Where the blocks of the leaves' planes are in the vectors of a payload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PlaneOrder {
+    /// A vector has a block of each key. Neighboring keys have different blocks, which are added to different totals.
+    Skewed,
+    /// Each key has consecutive vectors, in the order of [`locate_plane_block`].
+    ByKey,
+}
+
+/// Returns the index of `block` among a key's planes in [`PlaneOrder::ByKey`]: first those of lanes 0 to 31, then the others.
+#[inline(always)]
+pub(super) fn locate_plane_block(block: usize) -> usize {
+    let (plane, side) = (block / PLANE_BLOCKS, block % PLANE_BLOCKS / 2);
+    side * SIDE_BLOCKS + 2 * plane + block % 2
+}
+
 /// Fills `group` from `keys`, of which there may be fewer than a vector has blocks.
 ///
 /// An absent key gets zero states, and ciphers that expand zero to zero. It thus adds nothing.
 pub(crate) struct PackKeys<'a> {
     pub(crate) format: &'a GroupFormat<'a>,
     pub(crate) keys: &'a [KeyParts<'a>],
+    /// Only update keys have planes.
+    pub(crate) plane_order: PlaneOrder,
     pub(crate) group: &'a mut [Block],
 }
 
@@ -40,7 +58,7 @@ impl Kernel for PackKeys<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { format: GroupFormat { kind, shape, word_offsets, .. }, keys, group } = self;
+        let Self { format: GroupFormat { kind, shape, word_offsets, .. }, keys, plane_order, group } = self;
         let skewed_blocks = match kind {
             KeyKind::Fetch => 0,
             KeyKind::Update => HEAD_BLOCK,
@@ -68,17 +86,20 @@ impl Kernel for PackKeys<'_> {
                 Some(_) => &key.tree[shape.locate_words(level + 1)],
                 None => key.leaf_words,
             }));
+            let locate_block = |block: usize, key: usize| block * V::WIDTH + key;
             match (arity, kind) {
                 (Some(arity @ Arity::Two), _) => {
-                    pack_words::<V, 2>(encodings, arity.word_bytes(), decode_word, 0, words)
+                    pack_words::<V, 2>(encodings, arity.word_bytes(), decode_word, locate_block, words)
                 }
                 (Some(arity @ Arity::Four), _) => {
-                    pack_words::<V, 4>(encodings, arity.word_bytes(), decode_word, 0, words)
+                    pack_words::<V, 4>(encodings, arity.word_bytes(), decode_word, locate_block, words)
                 }
                 (None, KeyKind::Fetch) => {
-                    pack_words::<V, SELECTION_BLOCKS>(encodings, SELECTION_BYTES, pad_word, skewed_blocks, words);
+                    pack_words::<V, SELECTION_BLOCKS>(encodings, SELECTION_BYTES, pad_word, locate_block, words);
                 }
-                (None, KeyKind::Update) => pack_payloads(encodings, ciphers[1].round_keys[ROUND_COUNT], words),
+                (None, KeyKind::Update) => {
+                    pack_payloads(encodings, ciphers[1].round_keys[ROUND_COUNT], plane_order, words)
+                }
             }
         }
     }
@@ -86,15 +107,26 @@ impl Kernel for PackKeys<'_> {
 
 /// A leaf applies exactly one payload of the first two tables, so those absorb the last round key `last_key`.
 #[inline(always)]
-fn pack_payloads<V: Vector>(encodings: Vec<&[u8]>, last_key: V, output: &mut [Block]) {
+fn pack_payloads<V: Vector>(encodings: Vec<&[u8]>, last_key: V, order: PlaneOrder, output: &mut [Block]) {
+    let locate_block = |block: usize, key: usize| match order {
+        PlaneOrder::ByKey if block < HEAD_BLOCK => key * HEAD_BLOCK + locate_plane_block(block),
+        _ => skew_block(block, key, HEAD_BLOCK) * V::WIDTH + key,
+    };
     let (first_payload, payloads) = output.split_at_mut(LEAF_BLOCKS * V::WIDTH);
     // The first and the last payload are zero, and so are all those of an absent key.
     let zero_start = if encodings.len() < V::WIDTH { 0 } else { payloads.len() - first_payload.len() };
     first_payload.fill(0);
     payloads[zero_start..].fill(0);
-    pack_words::<V, LEAF_BLOCKS>(encodings, PAYLOAD_BYTES, pad_word, HEAD_BLOCK, payloads);
-    for vector in &mut bytemuck::cast_slice_mut::<_, V>(output)[..2 * TABLE_SIZE * LEAF_BLOCKS] {
-        *vector = vector.xor(last_key);
+    pack_words::<V, LEAF_BLOCKS>(encodings, PAYLOAD_BYTES, pad_word, locate_block, payloads);
+    let (mut last_keys, blocks) = ([V::zeroed(); LEAF_BLOCKS], last_key.to_blocks());
+    for index in 0..LEAF_BLOCKS * V::WIDTH {
+        let (block, key) = (index / V::WIDTH, index % V::WIDTH);
+        bytemuck::cast_slice_mut(&mut last_keys)[locate_block(block, key)] = blocks[key];
+    }
+    for payload in &mut bytemuck::cast_slice_mut::<_, V>(output).as_chunks_mut::<LEAF_BLOCKS>().0[..2 * TABLE_SIZE] {
+        for vector in 0..LEAF_BLOCKS {
+            payload[vector] = payload[vector].xor(last_keys[vector]);
+        }
     }
 }
 
@@ -136,7 +168,7 @@ fn pack_words<V: Vector, const BLOCKS: usize>(
     encodings: Vec<&[u8]>,
     word_bytes: usize,
     decode: impl Fn(&[u8]) -> [Block; BLOCKS],
-    skewed_blocks: usize,
+    locate_block: impl Fn(usize, usize) -> usize,
     output: &mut [Block],
 ) {
     for (slot, vectors) in output.chunks_exact_mut(BLOCKS * V::WIDTH).take(encodings[0].len() / word_bytes).enumerate()
@@ -144,15 +176,13 @@ fn pack_words<V: Vector, const BLOCKS: usize>(
         for (index, encoding) in encodings.iter().enumerate().take(V::WIDTH) {
             let word = decode(&encoding[slot * word_bytes..][..word_bytes]);
             for block in 0..BLOCKS {
-                vectors[skew_block(block, index, skewed_blocks) * V::WIDTH + index] = word[block];
+                vectors[locate_block(block, index)] = word[block];
             }
         }
     }
 }
 
-/// Returns the vector that holds `block` of a group's key `key_index`.
-///
-/// The planes of a leaf are **skewed**: neighboring keys compute different blocks, which are added to different totals.
+/// Returns the vector that holds `block` of a group's key `key_index`, in [`PlaneOrder::Skewed`].
 #[inline(always)]
 fn skew_block(block: usize, key_index: usize, skewed_blocks: usize) -> usize {
     if block < skewed_blocks { block ^ (key_index % 2) } else { block }

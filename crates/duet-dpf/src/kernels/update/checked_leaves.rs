@@ -6,7 +6,8 @@ use bytemuck::Zeroable;
 
 use super::TILE_LEAVES;
 use super::buckets::{EMBEDDING_BLOCKS, GroupBuckets, SKEW_BLOCKS};
-use super::leaves::{HALF_BLOCKS, TileSource, join_half_leaf};
+use super::cell_plan::RunPlan;
+use super::leaves::{HALF_BLOCKS, join_half_leaf};
 use crate::kernels::tree::{Entry, Source};
 use crate::kernels::vector::{Vector, run_step, unroll};
 use crate::lane_pairs::PAIR_RADIX;
@@ -16,28 +17,43 @@ use crate::slots::Candidates;
 use crate::totals::CHECKSUM_WEIGHTS;
 use crate::update::{HEAD_BLOCK, LEAF_BLOCKS, SCALAR_OFFSETS, TAIL_BLOCK};
 
+/// Moves each of bits 28 to 31 to the top of one lane.
+const HIGH_FACTORS: Block = 1 << 96 | 2 << 64 | 4 << 32 | 8;
+
 /// The low 32 bits of the negated weights of the checksum.
-static RESIDUAL_WEIGHTS: LazyLock<PairTable<{ EMBEDDING_BLOCKS + 1 }>> = LazyLock::new(|| {
+pub(super) static RESIDUAL_WEIGHTS: LazyLock<ResidualWeights> = LazyLock::new(|| {
     let blocks: [Block; EMBEDDING_BLOCKS + 1] =
         bytemuck::cast(CHECKSUM_WEIGHTS.map(|weight| (weight as u32).wrapping_neg()));
-    PairTable(std::array::from_fn(|index| [blocks[index], *blocks.get(index ^ SKEW_BLOCKS).unwrap_or(&blocks[index])]))
+    ResidualWeights(std::array::from_fn(|index| {
+        [blocks[index], *blocks.get(index ^ SKEW_BLOCKS).unwrap_or(&blocks[index])]
+    }))
 });
 
 /// Each element has a block for the even keys, and one for the odd keys.
 #[repr(align(32))]
-struct PairTable<const LENGTH: usize>([[Block; 2]; LENGTH]);
+pub(super) struct ResidualWeights([[Block; 2]; EMBEDDING_BLOCKS + 1]);
+
+impl ResidualWeights {
+    /// Returns the weights of the 4 lanes from `4 * block`.
+    #[inline(always)]
+    pub(super) fn get_block(&self, block: usize) -> Block {
+        self.0[block][0]
+    }
+}
 
 /// What one challenge selects in one chunk.
 pub(crate) struct ChunkSecrets {
     /// For each run of the chunk's positions.
     pub(crate) first_buckets: Vec<[u8; ACTIVITY_TABLES]>,
     pub(crate) checked_leaves: Vec<CheckedLeaf>,
+    /// Empty unless the challenge has cells.
+    pub(crate) runs: Vec<RunPlan>,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct CheckedLeaf {
     pub(super) entry: Entry,
-    secret: RowSecret,
+    pub(super) secret: RowSecret,
 }
 
 impl CheckedLeaf {
@@ -48,43 +64,15 @@ impl CheckedLeaf {
     }
 }
 
-/// Adds checked leaves to the buckets. If every leaf is checked, it is also the source of their totals, so that each is
-/// expanded once.
-pub(super) struct LeafChecker<'a, V> {
-    source: Source<'a, V>,
-    buckets: &'a mut GroupBuckets<V>,
-    /// In the order of their states.
-    leaves: &'a [CheckedLeaf],
-    /// The blocks of the current tile's leaves.
-    tile_blocks: [[V; LEAF_BLOCKS]; TILE_LEAVES],
-}
-
-impl<'a, V: Vector> LeafChecker<'a, V> {
-    #[inline(always)]
-    pub(super) fn new(source: Source<'a, V>, buckets: &'a mut GroupBuckets<V>, leaves: &'a [CheckedLeaf]) -> Self {
-        Self { source, buckets, leaves, tile_blocks: Zeroable::zeroed() }
-    }
-
-    /// Adds all leaves, for a caller that does not read them as a [`TileSource`].
-    #[inline(always)]
-    pub(super) fn add_all_leaves(&mut self) {
-        for tile in self.leaves.chunks(TILE_LEAVES) {
-            let mut entries = [tile[0].entry; TILE_LEAVES];
-            for index in 0..tile.len() {
-                entries[index] = tile[index].entry;
-            }
-            self.add_leaves(&entries[..tile.len()]);
-        }
-    }
-
-    /// Adds the leaves of `tile`, and keeps their blocks.
-    #[inline(always)]
-    fn add_leaves(&mut self, tile: &[Entry]) {
-        let (source, buckets, leaves, blocks) = (self.source, &mut *self.buckets, self.leaves, &mut self.tile_blocks);
+/// Adds `leaves`, which are in the order of their states, to `buckets`.
+#[inline(always)]
+pub(super) fn add_checked_leaves<V: Vector>(source: Source<V>, buckets: &mut GroupBuckets<V>, leaves: &[CheckedLeaf]) {
+    let mut blocks: [[V; LEAF_BLOCKS]; TILE_LEAVES] = Zeroable::zeroed();
+    for tile in leaves.chunks(TILE_LEAVES) {
         run_step!(V, {
             for index in 0..tile.len().min(TILE_LEAVES) {
                 unroll!(half in [0, 1] {
-                    let planes: [V; 9] = source.expand_leaves(std::array::from_ref(&tile[index]), HALF_BLOCKS[half]);
+                    let planes: [V; 9] = source.expand_leaves(std::array::from_ref(&tile[index].entry), HALF_BLOCKS[half]);
                     for plane in 0..planes.len() {
                         blocks[index][HALF_BLOCKS[half][plane]] = planes[plane];
                     }
@@ -94,7 +82,7 @@ impl<'a, V: Vector> LeafChecker<'a, V> {
         let weights = &*RESIDUAL_WEIGHTS;
         run_step!(V, {
             for index in 0..tile.len().min(TILE_LEAVES) {
-                add_to_buckets(buckets, weights, &leaves[tile[index].read_state_index()].secret, &blocks[index]);
+                add_to_buckets(buckets, weights, &tile[index].secret, &blocks[index]);
             }
         });
     }
@@ -106,12 +94,11 @@ impl<'a, V: Vector> LeafChecker<'a, V> {
 #[inline(always)]
 fn add_to_buckets<V: Vector>(
     buckets: &mut GroupBuckets<V>,
-    PairTable(weights): &PairTable<{ EMBEDDING_BLOCKS + 1 }>,
+    weights: &ResidualWeights,
     secret: &RowSecret,
     blocks: &[V; LEAF_BLOCKS],
 ) {
-    // These factors move each of 4 consecutive bits to the top of one lane, from bit 28 and from bit 12.
-    const HIGH_FACTORS: Block = 1 << 96 | 2 << 64 | 4 << 32 | 8;
+    // Shifted by 16, the factors move bits 12 to 15.
     const FACTORS: [[Block; 2]; 2] = [[HIGH_FACTORS << 16, HIGH_FACTORS], [HIGH_FACTORS, HIGH_FACTORS << 16]];
     const { assert!(SKEW_BLOCKS == 4 && EMBEDDING_TABLES == 3) };
     let [first, second, third] = &mut buckets.embeddings;
@@ -120,7 +107,7 @@ fn add_to_buckets<V: Vector>(
         &mut second[secret.get_embedding_bucket(1)],
         &mut third[secret.get_embedding_bucket(2)],
     ];
-    let mut residual = blocks[HEAD_BLOCK].and(V::splat(u32::MAX.into()));
+    let mut residual = V::zeroed();
     unroll!(half in [0, 1] {
         let (mut planes, mut signs) = ([V::zeroed(); 9], [V::zeroed(); 2]);
         for plane in 0..planes.len() {
@@ -135,7 +122,7 @@ fn add_to_buckets<V: Vector>(
             let lanes = [lower.add_integers::<4>(upper.multiply_lanes(V::splat_lane(-PAIR_RADIX as u32))), upper];
             unroll!(side in [1, 0] {
                 let block = 8 * side + 4 * half + quarter;
-                residual = residual.add_integers::<4>(lanes[side].multiply_lanes(V::splat_pair(&weights[block]))).pin();
+                residual = residual.add_integers::<4>(lanes[side].multiply_lanes(V::splat_pair(&weights.0[block]))).pin();
                 let lanes = lanes[side].xor(signs[side].shift_left(12 - 4 * quarter as u32).extend_signs()).pin();
                 for table in 0..EMBEDDING_TABLES {
                     sums[table][block] = sums[table][block].add_integers::<4>(lanes);
@@ -143,52 +130,26 @@ fn add_to_buckets<V: Vector>(
             });
         });
     });
-    let scalars = gather_scalars(blocks[HEAD_BLOCK], blocks[TAIL_BLOCK]);
-    let residual = residual.add_integers::<4>(scalars.multiply_lanes(V::splat_pair(&weights[EMBEDDING_BLOCKS])));
+    add_scalars_to_buckets(buckets, weights, secret, [blocks[HEAD_BLOCK], blocks[TAIL_BLOCK]], residual);
+}
+
+/// Adds lanes 64 to 67 and the residual of a leaf, of which `terms` are those of lanes 0 to 63.
+#[inline(always)]
+pub(super) fn add_scalars_to_buckets<V: Vector>(
+    buckets: &mut GroupBuckets<V>,
+    weights: &ResidualWeights,
+    secret: &RowSecret,
+    [head, tail]: [V; 2],
+    terms: V,
+) {
+    let scalars = gather_scalars(head, tail);
+    let residual = terms.add_integers::<4>(head.and(V::splat(u32::MAX.into())));
+    let residual = residual.add_integers::<4>(scalars.multiply_lanes(V::splat_pair(&weights.0[EMBEDDING_BLOCKS])));
     let signs = V::splat_lane(secret.get_signs(2)).multiply_lanes(V::splat(HIGH_FACTORS << 28));
     let scalars = scalars.xor(signs.extend_signs());
     for table in 0..SCALAR_TABLES {
         let sums = &mut buckets.scalars[table][secret.get_scalar_bucket(table)];
         *sums = [sums[0].add_integers::<4>(scalars), sums[1].add_integers::<4>(residual)];
-    }
-}
-
-impl<V: Vector> TileSource<V> for LeafChecker<'_, V> {
-    #[inline(always)]
-    fn reborrow(&mut self) -> impl TileSource<V> {
-        LeafChecker::new(self.source, self.buckets, self.leaves)
-    }
-
-    #[inline(always)]
-    fn start_tile(&mut self, tile: &[Entry; TILE_LEAVES]) {
-        // The padding repeats the last leaf. It must enter no bucket, and its activity overwrites that leaf's.
-        let mut leaf_count = TILE_LEAVES;
-        while leaf_count > 1 && tile[leaf_count - 1].read_state_index() == tile[leaf_count - 2].read_state_index() {
-            leaf_count -= 1;
-        }
-        self.add_leaves(&tile[..leaf_count]);
-        for index in leaf_count..TILE_LEAVES {
-            self.tile_blocks[index] = self.tile_blocks[leaf_count - 1];
-        }
-    }
-
-    #[inline(always)]
-    fn read_blocks<const LEAVES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
-        &self,
-        _: &[Entry; TILE_LEAVES],
-        first_leaf: usize,
-        blocks: [usize; BLOCKS],
-    ) -> [V; OUTPUTS] {
-        let mut outputs = [V::zeroed(); OUTPUTS];
-        for output in 0..OUTPUTS {
-            outputs[output] = self.tile_blocks[first_leaf + output / BLOCKS][blocks[output % BLOCKS]];
-        }
-        outputs
-    }
-
-    #[inline(always)]
-    fn get_version_2_mask(&self) -> V {
-        self.source.get_version_2_mask()
     }
 }
 

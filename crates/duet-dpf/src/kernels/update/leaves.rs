@@ -18,52 +18,10 @@ const PREFETCH_DISTANCE_TILES: usize = 4;
 pub(super) const HALF_BLOCKS: [[usize; 9]; 2] =
     [[0, 2, 4, 6, 8, 10, 12, 14, HEAD_BLOCK], [1, 3, 5, 7, 9, 11, 13, 15, TAIL_BLOCK]];
 
-/// Yields the shares of the leaves of one tile after another.
-pub(super) trait TileSource<V> {
-    /// Returns an equivalent source, which a step can hold in registers.
-    fn reborrow(&mut self) -> impl TileSource<V>;
-    /// Precedes the reads of each tile.
-    fn start_tile(&mut self, tile: &[Entry; TILE_LEAVES]);
-    /// Returns `blocks` of each of the `LEAVES` leaves of `tile` from `first_leaf`.
-    fn read_blocks<const LEAVES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
-        &self,
-        tile: &[Entry; TILE_LEAVES],
-        first_leaf: usize,
-        blocks: [usize; BLOCKS],
-    ) -> [V; OUTPUTS];
-    /// Returns all ones for each key of format version 2.
-    fn get_version_2_mask(&self) -> V;
-}
-
-impl<V: Vector> TileSource<V> for Source<'_, V> {
-    #[inline(always)]
-    fn reborrow(&mut self) -> impl TileSource<V> {
-        *self
-    }
-
-    #[inline(always)]
-    fn start_tile(&mut self, _: &[Entry; TILE_LEAVES]) {}
-
-    #[inline(always)]
-    fn read_blocks<const LEAVES: usize, const BLOCKS: usize, const OUTPUTS: usize>(
-        &self,
-        tile: &[Entry; TILE_LEAVES],
-        first_leaf: usize,
-        blocks: [usize; BLOCKS],
-    ) -> [V; OUTPUTS] {
-        self.expand_leaves(&tile.as_chunks::<LEAVES>().0[first_leaf / LEAVES], blocks)
-    }
-
-    #[inline(always)]
-    fn get_version_2_mask(&self) -> V {
-        Source::get_version_2_mask(self)
-    }
-}
-
 /// Also fills `activities`.
 #[inline(always)]
 pub(super) fn add_leaves<V: Vector>(
-    source: &mut impl TileSource<V>,
+    source: Source<V>,
     chunk: &Chunk,
     mut totals: &mut [V],
     mut prefetcher: Prefetcher<V>,
@@ -85,7 +43,7 @@ pub(super) fn add_leaves<V: Vector>(
 /// `width` is a constant at each call.
 #[inline(always)]
 fn add_tiles<V: Vector>(
-    source: &mut impl TileSource<V>,
+    source: Source<V>,
     width: Width,
     entries: &[Entry],
     totals: &mut [V],
@@ -93,36 +51,60 @@ fn add_tiles<V: Vector>(
     activities: &mut Option<Activities>,
 ) {
     // The compiler would read the originals again after each store.
-    let (mut source, mut prefetcher) = (source.reborrow(), shared_prefetcher.clone());
-    let mut activities = activities.as_mut().map(Activities::reborrow);
+    let (mut prefetcher, mut activities) = (shared_prefetcher.clone(), activities.as_mut().map(Activities::reborrow));
     let (mut ends, tile_bytes) = ([[V::zeroed(); TILE_LEAVES]; 2], TILE_LEAVES * width.get_total_bytes());
     let (tiles, tile_vectors) = (entries.as_chunks().0, tile_bytes / size_of::<V>());
     for index in 0..tiles.len() {
         let (entries, tile) = (&tiles[index], &mut totals[index * tile_vectors..][..tile_vectors]);
-        for line in 0..tile_bytes / CACHE_LINE_BYTES {
-            V::prefetch(
-                tile.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * tile_bytes + line * CACHE_LINE_BYTES),
-            );
-        }
-        let (heads, embeddings) =
-            tile.split_at_mut(tile_vectors - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>());
-        source.start_tile(entries);
+        prefetch_totals(tile);
+        let (heads, embeddings) = split_tile(width, tile);
         add_embeddings(&source, width, entries, embeddings, &mut ends, &mut prefetcher);
-        let [checksums, low_halves] = separate_halves(ends[0]);
-        if let Some(activities) = &mut activities {
-            activities.store_tile(entries, low_halves);
-        }
-        let (checksum_totals, scalar_totals) = heads.split_at_mut(FIELD_BLOCKS / V::WIDTH);
+        add_ends(&source, width, entries, &ends, Some(heads), activities.as_mut());
+    }
+    *shared_prefetcher = prefetcher;
+}
+
+/// Loads the totals of a later tile than `tile`.
+#[inline(always)]
+pub(super) fn prefetch_totals<V: Vector>(tile: &[V]) {
+    for line in 0..size_of_val(tile) / CACHE_LINE_BYTES {
+        V::prefetch(
+            tile.as_ptr().wrapping_byte_add(PREFETCH_DISTANCE_TILES * size_of_val(tile) + line * CACHE_LINE_BYTES),
+        );
+    }
+}
+
+/// Returns the totals of the checksums and of lanes 64 to 67, and those of lanes 0 to 63.
+#[inline(always)]
+pub(super) fn split_tile<V: Vector>(width: Width, tile: &mut [V]) -> (&mut [V], &mut [V]) {
+    tile.split_at_mut(tile.len() - TILE_LEAVES * width.get_field_bytes()[2] / size_of::<V>())
+}
+
+/// Adds the head blocks of a tile to the first part of its totals, at 32 bits with the tail blocks, and stores its activities.
+#[inline(always)]
+pub(super) fn add_ends<V: Vector>(
+    source: &Source<V>,
+    width: Width,
+    entries: &[Entry; TILE_LEAVES],
+    ends: &[[V; TILE_LEAVES]; 2],
+    totals: Option<&mut [V]>,
+    activities: Option<&mut Activities>,
+) {
+    let [checksums, low_halves] = separate_halves(ends[0]);
+    if let Some(activities) = activities {
+        activities.store_tile(entries, low_halves);
+    }
+    if let Some(totals) = totals {
+        let (checksum_totals, scalar_totals) = totals.split_at_mut(FIELD_BLOCKS / V::WIDTH);
         add_group_sums::<V, 8, _>(checksums, checksum_totals);
         add_scalars(width, low_halves, &ends[1], source.get_version_2_mask(), scalar_totals);
     }
-    *shared_prefetcher = prefetcher;
 }
 
 /// Adds lanes 0 to 63. Stores each leaf's head block in `ends` and, at 32 bits, its tail block.
 #[inline(always)]
 fn add_embeddings<V: Vector>(
-    source: &impl TileSource<V>,
+    source: &Source<V>,
     width: Width,
     entries: &[Entry; TILE_LEAVES],
     totals: &mut [V],
@@ -136,7 +118,7 @@ fn add_embeddings<V: Vector>(
             for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, first_head, c, d, second_head] =
-                    source.read_blocks::<2, _, _>(entries, 2 * index, [0, 1, HEAD_BLOCK]);
+                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
                 add_skewed_shares::<V, 1, _>([a, b, c, d], &mut totals[index * step_vectors / 2..]);
             }
@@ -145,7 +127,7 @@ fn add_embeddings<V: Vector>(
             for index in 0..TILE_LEAVES / 2 {
                 prefetcher.prefetch_step();
                 let [a, b, c, d, first_head, e, f, g, h, second_head] =
-                    source.read_blocks::<2, _, _>(entries, 2 * index, [0, 1, 2, 3, HEAD_BLOCK]);
+                    source.expand_leaves(&entries.as_chunks::<2>().0[index], [0, 1, 2, 3, HEAD_BLOCK]);
                 (ends[0][2 * index], ends[0][2 * index + 1]) = (first_head, second_head);
                 add_skewed_shares::<V, 1, _>([a, b, c, d, e, f, g, h], &mut totals[index * step_vectors..]);
             }
@@ -155,7 +137,7 @@ fn add_embeddings<V: Vector>(
                 // A few such leaves read nearly as many payloads as all others, and more blocks of each.
                 unroll!(_step in [0, 1, 2] { prefetcher.prefetch_step() });
                 let planes: [V; 9] =
-                    source.read_blocks::<1, _, _>(entries, index, [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
+                    source.expand_leaves(std::array::from_ref(&entries[index]), [0, 1, 2, 3, 4, 5, 6, 7, HEAD_BLOCK]);
                 ends[0][index] = planes[8];
                 add_skewed_shares::<V, 2, _>(
                     join_integers::<V, 1>(&planes[..4], &planes[4..]),
@@ -168,7 +150,7 @@ fn add_embeddings<V: Vector>(
                 let mut halves = [[[V::zeroed(); 2]; 4]; 2];
                 unroll!(half in [0, 1] {
                     prefetcher.prefetch_step();
-                    let planes = source.read_blocks::<1, _, _>(entries, index, HALF_BLOCKS[half]);
+                    let planes = source.expand_leaves(std::array::from_ref(&entries[index]), HALF_BLOCKS[half]);
                     (halves[half], ends[half][index]) = join_half_leaf(planes);
                 });
                 unroll!(part in [0, 1] {

@@ -1,17 +1,21 @@
 //! Update evaluation and the sums of both checks.
 
 mod buckets;
+mod cell_check;
+mod cell_plan;
+mod cell_sums;
 mod checked_leaves;
 mod leaves;
 mod range_sums;
 mod totals;
 
 use self::buckets::Activities;
-use self::checked_leaves::LeafChecker;
+use self::cell_check::CellCheck;
+pub(crate) use self::cell_plan::plan_runs;
 pub(crate) use self::checked_leaves::{CheckedLeaf, ChunkSecrets};
 pub(crate) use self::range_sums::{AddPendingLeaves, RangeSums};
 pub(crate) use self::totals::{Location, ReadTotals, convert_totals};
-use super::tree::{Entry, GROUP_VECTORS, GroupFormat, Prefetcher, Source, States, Subtree};
+use super::tree::{Entry, GROUP_VECTORS, GroupFormat, PlanePrefetcher, Prefetcher, Source, States, Subtree};
 use super::vector::run_step;
 use super::{Kernel, MAX_SUBTREE_LEAVES, Vector};
 use crate::huge_pages::MappedBlocks;
@@ -72,6 +76,8 @@ pub(crate) struct ChunkCheck<'a> {
     /// For each task of `range_sums`.
     pub(crate) secrets: Vec<&'a ChunkSecrets>,
     pub(crate) range_sums: &'a mut RangeSums,
+    /// The task of each key of the groups that have cells. Those start the batch, and have [`PlaneOrder::ByKey`](super::PlaneOrder).
+    pub(crate) key_tasks: &'a [Vec<usize>],
     /// A buffer with a block for each leaf.
     pub(crate) activities: &'a mut [Block],
 }
@@ -86,49 +92,59 @@ impl Kernel for EvaluateChunk<'_> {
         let mut states = States::<V>::new(self.states);
         complement_if_subtracting(&mut totals);
         let leaf_level = subtree.levels.len();
+        let mut payloads = None;
         for index in 0..group_count {
             let (group, level) = (format.get_group(groups, index), leaf_level - usize::from(check.is_some()));
             let (mut source, children) = states.expand_levels(format, group, subtree, level);
-            let (mut range_check, mut leaf_activities) = (None, None);
-            if let Some(ChunkCheck { weights, leaf_sums, secrets, range_sums, activities }) = &mut check {
-                let entries = &subtree.levels[level];
-                let leaf_sums = &mut leaf_sums[index * V::WIDTH..][..V::WIDTH];
-                run_step!(V, expand_and_sum_leaves(source, entries, children, weights, leaf_sums));
-                source = format.create_source(group, leaf_level, children);
-                let tasks = range_sums.locate_tasks(index);
-                if !tasks.is_empty() {
-                    range_check = Some((tasks, &*secrets, range_sums));
-                    leaf_activities = Some(Activities::new(activities));
+            let next_group = format.get_group(groups, (index + 1) % group_count);
+            let prefetcher =
+                Prefetcher::new(next_group, if index + 1 < group_count { subtree } else { &self.next_chunk.subtree });
+            let totals = totals.as_mut().map(|(_, totals)| bytemuck::cast_slice_mut(totals));
+            let Some(ChunkCheck { weights, leaf_sums, secrets, range_sums, key_tasks, activities }) = &mut check else {
+                leaves::add_leaves(source, chunk, totals.expect("a pass has totals or a check"), prefetcher, &mut None);
+                continue;
+            };
+            let (entries, leaf_sums) = (&subtree.levels[level], &mut leaf_sums[index * V::WIDTH..][..V::WIDTH]);
+            run_step!(V, expand_and_sum_leaves(source, entries, children, weights, leaf_sums));
+            source = format.create_source(group, leaf_level, children);
+            let (tasks, mut activities) = (range_sums.locate_tasks(index), Activities::new(activities));
+            match (key_tasks.get(index), totals) {
+                (Some(key_tasks), totals) => {
+                    let payloads = payloads.get_or_insert_with(|| PlanePrefetcher::<V>::list_payloads(format, subtree));
+                    let planes = PlanePrefetcher::new(format, [group, next_group], payloads);
+                    let check = CellCheck {
+                        format,
+                        group,
+                        states: children,
+                        chunk,
+                        first_key: index * V::WIDTH,
+                        key_tasks,
+                        secrets,
+                        sums: range_sums,
+                    };
+                    check.add_leaves(totals.unwrap_or_default(), &mut activities, &planes, prefetcher);
+                }
+                (None, Some(totals)) => {
+                    leaves::add_leaves(
+                        source,
+                        chunk,
+                        totals,
+                        prefetcher,
+                        &mut (!tasks.is_empty()).then(|| activities.reborrow()),
+                    );
+                }
+                (None, None) if tasks.is_empty() => {}
+                (None, None) => {
+                    for entries in &chunk.leaves {
+                        run_step!(V, activities.expand_leaves(&source, entries));
+                    }
                 }
             }
-            let mut finished_task = None;
-            if let Some((_, totals)) = &mut totals {
-                let prefetcher = match index + 1 < group_count {
-                    true => Prefetcher::new(format.get_group(groups, index + 1), subtree),
-                    false => Prefetcher::new(format.get_group(groups, 0), &self.next_chunk.subtree),
-                };
-                let totals = bytemuck::cast_slice_mut(totals);
-                match &mut range_check {
-                    Some((tasks, secrets, sums)) if secrets[tasks.start].checked_leaves.len() == chunk.leaf_count => {
-                        let buckets = sums.get_task(tasks.start).buckets;
-                        let mut checker = LeafChecker::new(source, buckets, &secrets[tasks.start].checked_leaves);
-                        leaves::add_leaves(&mut checker, chunk, totals, prefetcher, &mut leaf_activities);
-                        finished_task = Some(tasks.start);
-                    }
-                    _ => leaves::add_leaves(&mut source, chunk, totals, prefetcher, &mut leaf_activities),
-                }
-            } else if let Some(activities) = &mut leaf_activities {
-                for entries in &chunk.leaves {
-                    run_step!(V, activities.expand_leaves(&source, entries));
-                }
-            }
-            if let Some(((tasks, secrets, sums), mut activities)) = range_check.zip(leaf_activities) {
-                for task in tasks {
-                    let (secrets, mut sums, activities) = (secrets[task], sums.get_task(task), activities.reborrow());
-                    run_step!(V, sums.buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
-                    if finished_task != Some(task) {
-                        sums.defer_leaves(source, &secrets.checked_leaves);
-                    }
+            for task in tasks {
+                let (secrets, mut sums, activities) = (secrets[task], range_sums.get_task(task), activities.reborrow());
+                run_step!(V, sums.buckets.add_activities(&secrets.first_buckets, activities, chunk.leaf_count));
+                if index >= key_tasks.len() {
+                    sums.defer_leaves(source, &secrets.checked_leaves);
                 }
             }
         }

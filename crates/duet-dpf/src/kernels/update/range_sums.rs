@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use super::buckets::{GroupBuckets, add_key_buckets, count_bucket_blocks};
-use super::checked_leaves::{CheckedLeaf, LeafChecker};
+use super::cell_sums::{Cells, KeyBuckets};
+use super::checked_leaves::{CheckedLeaf, add_checked_leaves};
 use crate::huge_pages::MappedBlocks;
 use crate::kernels::tree::{GroupFormat, Source, WINDOW_VECTORS};
 use crate::kernels::{Kernel, Vector};
@@ -25,12 +26,24 @@ pub(crate) struct RangeSums {
     task_groups: Vec<usize>,
     /// For each task.
     pending_leaves: Vec<Vec<CheckedLeaf>>,
+    /// The [`Cells`], and then the [`KeyBuckets`] of each key that has cells. Those keys start the batch.
+    cell_memory: MappedBlocks,
+    cell_key_count: usize,
 }
 
 impl RangeSums {
-    /// Starts a batch with a task for each of the ascending `task_groups`, which have `key_count` keys each.
-    pub(crate) fn reset(&mut self, task_groups: impl Iterator<Item = usize>, key_count: usize) {
-        self.task_groups = task_groups.collect();
+    /// Starts a batch with a task for each of the ascending `task_groups`, which have `key_count` keys each. The first
+    /// `cell_group_count` groups have cells.
+    pub(crate) fn reset(
+        &mut self,
+        task_groups: impl Iterator<Item = usize>,
+        key_count: usize,
+        cell_group_count: usize,
+    ) {
+        (self.task_groups, self.cell_key_count) = (task_groups.collect(), cell_group_count * key_count);
+        if cell_group_count > 0 {
+            self.cell_memory.reserve(locate_key_buckets(self.cell_key_count).start).fill(0);
+        }
         let (task_count, task_blocks) = (self.task_groups.len(), count_task_blocks(key_count));
         let memory = self.memory.reserve(task_count * task_blocks + WINDOW_VECTORS * key_count);
         memory.chunks_mut(task_blocks).take(task_count).for_each(|task| task[..count_bucket_blocks(key_count)].fill(0));
@@ -41,6 +54,22 @@ impl RangeSums {
     /// Adds the buckets of key `key` in `task` to `sums`. [`AddPendingLeaves`] must have run.
     pub(crate) fn add_key_buckets(&self, task: usize, key_count: usize, key: usize, sums: &mut BucketSums) {
         add_key_buckets(&self.memory[task * count_task_blocks(key_count)..], key_count, key, sums);
+        let batch_key = self.task_groups[task] * key_count + key;
+        if batch_key < self.cell_key_count {
+            bytemuck::cast_slice::<_, KeyBuckets>(&self.cell_memory[locate_key_buckets(batch_key)])[0]
+                .add_to_sums(sums);
+        }
+    }
+
+    /// `key` counts from the start of the batch.
+    #[inline(always)]
+    pub(super) fn get_cells(&mut self, key: usize) -> (&mut Cells, &mut KeyBuckets) {
+        let blocks = locate_key_buckets(key);
+        let (start, buckets) = self.cell_memory[..blocks.end].split_at_mut(blocks.start);
+        (
+            &mut bytemuck::cast_slice_mut(&mut start[..locate_key_buckets(0).start])[0],
+            &mut bytemuck::cast_slice_mut(buckets)[0],
+        )
     }
 
     pub(super) fn locate_tasks(&self, group: usize) -> Range<usize> {
@@ -58,6 +87,12 @@ impl RangeSums {
             pending_leaves: &mut self.pending_leaves[task],
         }
     }
+}
+
+#[inline]
+fn locate_key_buckets(key: usize) -> Range<usize> {
+    let get_start = |key: usize| (size_of::<Cells>() + key * size_of::<KeyBuckets>()) / size_of::<Block>();
+    get_start(key)..get_start(key + 1)
 }
 
 #[inline]
@@ -89,7 +124,7 @@ impl<V: Vector> TaskSums<'_, V> {
 
     #[inline(always)]
     fn add_pending_leaves(&mut self, source: Source<V>) {
-        LeafChecker::new(source.with_states(self.states), self.buckets, self.pending_leaves).add_all_leaves();
+        add_checked_leaves(source.with_states(self.states), self.buckets, self.pending_leaves);
         self.pending_leaves.clear();
     }
 }

@@ -27,8 +27,12 @@ impl Reference {
         [public_share, secret_share]: [&[u8]; 2],
         (secret, limits, checked_rows): (&[u8; 32], RangeLimits, &CheckedRows),
     ) -> RangeReference {
+        let has_cells = *checked_rows == CheckedRows::AllInCells && self.row_count >= 65_536;
+        let section_rows = if self.row_count >= 2 * self.section_rows { self.section_rows } else { self.row_count };
+        let run_length = [2048, 1024].into_iter().find(|length| section_rows >= 128 * length).unwrap_or(512);
         let mut positions = match checked_rows {
-            CheckedRows::All => vec![u32::MAX],
+            CheckedRows::AllInCells if has_cells => vec![u32::MAX - 1],
+            CheckedRows::All | CheckedRows::AllInCells => vec![u32::MAX],
             CheckedRows::Sampled { public_rows } => {
                 public_rows.iter().map(|&row| self.get_position(row as usize) as u32).collect()
             }
@@ -41,7 +45,7 @@ impl Reference {
         let cipher = derive_cipher("v3 range key", &seed);
 
         let (mut activities, mut scalars) = ([[0_i64; 256]; 2], [[[0_i64; 64]; 2]; 5]);
-        let mut embeddings = [[[0_i64; 64]; 16]; 3];
+        let (mut embeddings, mut cell_tables) = ([[[0_i64; 64]; 16]; 3], [[[0_i64; 64]; 64]; 2]);
         for (row, share) in self.evaluate_update(party, public_share, secret_share).into_iter().enumerate() {
             let position = self.get_position(row);
             for (table, sums) in activities.iter_mut().enumerate() {
@@ -49,12 +53,22 @@ impl Reference {
                 sums[(first_bucket + position % 32) % 256] += i64::from(share.lanes[66]);
             }
             let is_sampled = read_integer(&cipher, 1, position / 128, 1) as usize % 128 == position % 128;
-            if is_sampled || *checked_rows == CheckedRows::All || positions.contains(&(position as u32)) {
+            if is_sampled
+                || !matches!(checked_rows, CheckedRows::Sampled { .. })
+                || positions.contains(&(position as u32))
+            {
                 let row_secret = encrypt(&cipher, (2 << 64) + position as u128);
                 let get_byte = |index: usize| usize::from(row_secret.to_le_bytes()[index]);
                 let get_signed = |lane: usize| i64::from(share.lanes[lane] ^ -((row_secret >> lane & 1) as i32));
                 for (table, buckets) in embeddings.iter_mut().enumerate() {
                     (0..64).for_each(|lane| buckets[get_byte(9 + table) % 16][lane] += get_signed(lane));
+                }
+                for (table, buckets) in cell_tables.iter_mut().enumerate().filter(|_| has_cells) {
+                    let bucket = get_byte(12 + table) % 64;
+                    let signs = read_integer(&cipher, 5, 64 * (2 * (position / run_length) + table) + bucket, 8);
+                    (0..64).for_each(|lane| {
+                        buckets[bucket][lane] += i64::from(share.lanes[lane]) * (1 - 2 * (signs >> lane & 1) as i64)
+                    });
                 }
                 let residual = share.checksum.wrapping_sub(RowTotal::new(share.lanes).checksum) as u32;
                 let values = (64..68).map(get_signed).chain([residual.into()]);
@@ -68,15 +82,27 @@ impl Reference {
         let mut projections = Vec::from_iter(activities.concat().into_iter().map(|sum| (sum, 0, 22 * activity)));
         projections.extend(scalars[0].concat().into_iter().map(|sum| (sum, -29 * bias, 29 * bias)));
         projections.extend(scalars[1].concat().into_iter().map(|sum| (sum, -29 * count, 29 * count)));
+        let get_weight = |list: usize, lane: usize| match read_integer(&cipher, 3, 64 * list + lane, 1) % 8 {
+            0..2 => 0,
+            2..5 => 1,
+            _ => -1,
+        };
+        let project =
+            |list: usize, lanes: &[i64; 64]| (0..64).map(|lane| get_weight(list, lane) * lanes[lane]).sum::<i64>();
+        let factor = if has_cells && section_rows < 1 << 20 { 62 } else { 56 };
         for index in 0..3 * 16 * 9 {
-            let (table, bucket, projection) = (index / 144, index / 9 % 16, index % 9);
-            let get_weight = |lane: usize| match read_integer(&cipher, 3, 64 * (9 * table + projection) + lane, 1) % 8 {
-                0..2 => 0,
-                2..5 => 1,
-                _ => -1,
+            let sum = if has_cells {
+                let (grouping, group, mut buckets) = (index / 16, index % 16, Vec::from_iter(0..64));
+                buckets.sort_by_key(|bucket| read_integer(&cipher, 6, 64 * grouping + bucket, 8));
+                buckets[4 * group..][..4]
+                    .iter()
+                    .map(|&bucket| project(grouping, &cell_tables[grouping % 2][bucket]))
+                    .sum()
+            } else {
+                let (table, bucket, projection) = (index / 144, index / 9 % 16, index % 9);
+                project(9 * table + projection, &embeddings[table][bucket])
             };
-            let sum = (0..64).map(|lane| get_weight(lane) * embeddings[table][bucket][lane]).sum();
-            projections.push((sum, -56 * norm, 56 * norm));
+            projections.push((sum, -factor * norm, factor * norm));
         }
         let compute_quotient = |(index, (sum, low, high)): (usize, (i64, i64, i64))| {
             let modulus = 3 * ((1 << 32) / (3 * (high - low).max(1) as u64));

@@ -219,13 +219,15 @@ impl Ingest {
             parameters.learning.rule = duet_model::Rule::AppSupplied;
         }
         let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&parameters)));
-        cell.get_or_try_init(|| self.derive_range_challenge(version, parameters, deadline)).await.cloned()
+        let sums_cells = version >= status.full_check_version;
+        cell.get_or_try_init(|| self.derive_range_challenge(version, parameters, sums_cells, deadline)).await.cloned()
     }
 
     async fn derive_range_challenge(
         self: &Arc<Self>,
         version: Version,
         parameters: Parameters,
+        sums_cells: bool,
         deadline: Instant,
     ) -> Result<Arc<RangeChallenge>, Failure> {
         let public_rows = if parameters.get_range_limits().is_none() || parameters.is_every_row_checked() {
@@ -238,7 +240,12 @@ impl Ingest {
         };
         let secret = self.keyring.get_secrets()?.derive_range_secret(&self.identity.deployment, version);
         let derive = move |ingest: &Self| {
-            parameters.create_range_challenge(ingest.identity.deployment.get_catalog(), &secret.0, public_rows)
+            parameters.create_range_challenge(
+                ingest.identity.deployment.get_catalog(),
+                &secret.0,
+                public_rows,
+                sums_cells,
+            )
         };
         Ok(Arc::new(self.compute.run_with(self, Priority::Check, derive).await))
     }
