@@ -58,6 +58,20 @@ Of the 23 ns, the embeddings take about 16, the head and tail blocks 4, the cell
 - It is another challenge, so it starts at the version from which [every row is checked by default](checking-every-row.md). No stored format changes.
 - Each key of a pass has 41 KB more of buckets on each thread.
 
+## The review
+
+A language model that had not written the check tried to break it before it became the default, with real keys and through `duet-dpf` only. It found no reversal, no wrong total and no message that depends on the layout:
+209 random cases covered four back ends, widths, ranges, 1 to 5 threads and mixed challenges. The two earlier checks sent the messages of 0.5.0 in 10 of 10 cases. Multiples of 2^30 and cancelling pairs of lanes passed in 0 of 9,000 attempts.
+
+| It found | Then |
+|---|---|
+| Two rows of one run with any values `v` and `-v` passed in 33 of 150,000 attempts. Before, only values of 2^31 or in a single lane came near that 2^-12. | The best attack is as likely as before. The threat model says so. |
+| With 62 norms, 300 rows at 8 times the limit pass in 14% of the attempts in place of 4%, and one lane at 70 times in 29% in place of 8%. | Kept. The default sections of a catalog of 1,048,576 rows or more have 56. |
+| Whoever assigns the rows can crowd one listener's tracks into a run. | It is in the threat model. |
+| The key of the cached challenges did not say whether they have cells. | It does now. |
+
+It did not reach upgrades on real servers, compact keys, injected memory errors or Arm.
+
 ## Not built
 
 | Design | Expected pass | Why not |

@@ -41,6 +41,7 @@ test_scenarios! {
     gateways,
     helper_disks_lost,
     helper_unreachable,
+    hostile_values_in_cells,
     hostile_values,
     hung_disks,
     leader_disks_lost,

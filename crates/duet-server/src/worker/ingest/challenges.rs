@@ -40,7 +40,7 @@ pub(super) struct ChallengeCaches {
     /// By the index of the verify key and this worker's range.
     sparsity: Cache<(u64, RangeId), Challenge, MAX_SPARSITY_CHALLENGES>,
     /// By the base version and its encoded parameters. A helper's status can show a change whose block is then voided.
-    range: Cache<(Version, Vec<u8>), RangeChallenge, MAX_RANGE_CHALLENGES>,
+    range: Cache<(Version, Vec<u8>, bool), RangeChallenge, MAX_RANGE_CHALLENGES>,
 }
 
 impl ChallengeCaches {
@@ -218,8 +218,8 @@ impl Ingest {
             // An upload may have met another challenge before. This one has no limits, so it uses none of the phone's transfers.
             parameters.learning.rule = duet_model::Rule::AppSupplied;
         }
-        let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&parameters)));
         let sums_cells = version >= status.full_check_version;
+        let cell = self.challenges.range.get_cell((version, duet_protocol::encode(&parameters), sums_cells));
         cell.get_or_try_init(|| self.derive_range_challenge(version, parameters, sums_cells, deadline)).await.cloned()
     }
 
