@@ -91,5 +91,5 @@ This is one profile of a release build at `004d95eb` on a busy Zen 5, under the 
 | Opening and decoding | 1.5 | X25519 and Ed25519 0.7, BLAKE3 0.15, the code's parity 0.2 |
 | Scans | 1.1 | |
 
-No function outside the kernels reaches 1.5% of the total, so none was changed. Partly filled vectors cost 1 to 2% of the keys, and no key was evaluated twice by a hedged call.
-The one large waste was that 21 to 24% of the keys had two passes, which [predicting their round](round-prediction.md) removes.
+No function outside the kernels reaches 2% of the total, so none was changed. Partly filled vectors cost 1 to 2% of the keys, and no key was evaluated twice by a hedged call.
+The largest waste was that 21 to 24% of the keys had two passes, which [predicting their round](round-prediction.md) mostly avoids.

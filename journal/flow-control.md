@@ -57,7 +57,7 @@ Most of these were found with a queueing model in virtual time, which is now the
 ## With every row checked
 
 On the reference fleet a pass of 28 keys then took 0.75 s on four threads, against a target of 1.25 s. Each evaluating worker had only two segments in flight, and those also wait for the other operator.
-In one run the leader's evaluating workers were 2 to 46% idle and the helper's 2 to 18%, all of it for lack of input. No call was hedged needlessly, and passes used all threads.
+In one run the leader's evaluating workers were 2 to 46% idle and the helper's 2 to 18%, all of it for lack of input. Only 6 calls were hedged in 210 s, and passes used all threads.
 
 A queueing model of that fleet, with 7 serving and 26 evaluating workers of the measured speeds, gave these shares of the evaluating workers' capacity. The fleet was not part of this comparison.
 

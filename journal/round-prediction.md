@@ -14,13 +14,15 @@ A wrong prediction costs a subtraction and an addition. Where a check is cheap, 
 
 ## The result
 
-These are single runs of development builds at 200,000 rows, on 6 virtual CPUs of a Zen 5 at a load average near 100, with rounds of 1,500. Every check passed. Keys are counted at both operators.
+These are alternating runs of development builds at 200,000 rows with rounds of 1,500, on 6 virtual CPUs of a Zen 5 at load averages of 90 to 170. Every check passed. Keys are counted at both operators.
+The second and third runs after the change also have the [higher target latency](flow-control.md#with-every-row-checked).
 
-| Load | | Keys on arrival | Only checked | Added later | Subtracted | Server CPU an update, ms |
-|---|---|---|---|---|---|---|
-| Ranking rule, compact keys, 4 workers of one thread, 700 sessions | Before | 9,124 | 2,876 | 2,876 | 0 | 36.5 |
-| | After | 12,000 | 0 | 96 | 96 | 33.3 |
-| App-supplied rule, 2 workers of two threads, 512 sessions | Before | 6,288 | 2,730 | 2,712 | 0 | 15.4 |
-| | After | 7,858 | 1,158 | 1,142 | 0 | 15.6 |
+| Load | | Added later | Subtracted | Server CPU an update, ms |
+|---|---|---|---|---|
+| Ranking rule, 12,000 compact keys, 4 workers of one thread, 700 sessions | Before | 2,876; 2,546; 2,690 | 0 | 36.5; 34.2; 33.7 |
+| | After | 96; 384; 390 | 96; 383; 374 | 33.3; 35.7; 33.2 |
+| App-supplied rule, 9,000 keys, 2 workers of two threads, 512 sessions | Before | 2,712 | 0 | 15.4 |
+| | After | 1,142 | 0 | 15.6 |
 
-The gain is proportional to the uploads in flight over the round's size. For the reference fleet's rounds of 200,000 that is a few percent of the keys, by estimate.
+With every row checked, the extra evaluations fell from 21 to 24% of the keys to 2 to 6%. **The means of the CPU time differ by 2%, which is within the noise.** An extra evaluation has no check, so it weighs more as the check becomes cheaper.
+The saving is proportional to the uploads in flight over the round's size. On the reference fleet, with rounds of 200,000, about 1% of the keys were only checked before this change.
