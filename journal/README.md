@@ -60,6 +60,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Pacing and overload](pacing.md)
 - [Limits that follow the measured throughput](flow-control.md)
 - [The pace of the answers to fetches](pace-of-answers.md)
+- [Credits for sessions](credits.md)
 - [Transport between nodes](transport.md)
 - [Relaying through the leader](relay.md)
 - [Gateways, standby and exclusion](gateways.md)

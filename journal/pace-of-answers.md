@@ -1,6 +1,6 @@
 # The pace of the answers to fetches
 
-[docs/reference/phone-network.md](../docs/reference/phone-network.md#overload) describes the result, and [flow-control.md](flow-control.md) the limits that it builds on.
+[Credits](credits.md) have replaced this pace. [flow-control.md](flow-control.md) has the limits that it built on.
 
 ## The problem
 

@@ -53,7 +53,7 @@ pub use messages::{
     Session, ShardBuild, Task, Transfer, WorkerCommand, WorkerLoad, may_use_reserve,
 };
 pub use outcomes::{OutcomeReport, Outcomes};
-pub use pacing::Pacer;
+pub use pacing::{Pacer, UploadSchedule};
 pub use phone_faults::PhoneFault;
 pub use range::RangeId;
 pub use release::Release;

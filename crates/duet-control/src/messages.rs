@@ -249,6 +249,10 @@ pub struct RoundStatus {
     pub batch_interval_ms: u32,
     /// Leader: the target time between two uploads to the whole cluster, or 0 if there is no target.
     pub upload_interval_ns: u64,
+    /// Leader: whether the uploads are ahead of that target.
+    pub is_ahead_of_schedule: bool,
+    /// Leader: the mean [`WorkerLoad::utilization_percent`] of the busier role.
+    pub utilization_percent: u8,
 }
 
 impl RoundStatus {

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use duet_ledger::Chain;
+use duet_protocol::Round;
 use duet_protocol::http::{Pacing, Window};
 
 /// A phone returns a little more often than once a day, so that more phones are due than a paced day needs.
@@ -32,10 +34,38 @@ const FIRST_REFUSAL_QUEUE_TIME: Duration = Duration::from_secs(3);
 /// That limit grows by this much in each second, as the queue does at five times the capacity.
 const REFUSAL_QUEUE_GROWTH: u32 = 4;
 
+/// The primary's comparison of all uploads with the target rate. No worker knows its share of them.
+#[derive(Default)]
+pub struct UploadSchedule {
+    uploads: RateLimit,
+    /// The open round and its uploads at the last call of [`Self::record_chain`].
+    position: Option<(Round, u32)>,
+}
+
+impl UploadSchedule {
+    /// Counts `upload_count` acked uploads, of which the cluster should have one in each `target_interval`.
+    pub fn record_uploads(&mut self, now: Duration, upload_count: u32, target_interval: Duration) {
+        self.uploads.add_event(now, target_interval * upload_count);
+    }
+
+    /// Counts the uploads that `chain` has gained.
+    pub(crate) fn record_chain(&mut self, now: Duration, chain: &Chain, target_interval: Duration) {
+        let (open_round, open_count) = (chain.get_open_round(), chain.get_open_upload_count());
+        let Some((last_round, last_count)) = self.position.replace((open_round, open_count)) else { return };
+        let sealed_rounds = (last_round.0..open_round.0).filter_map(|round| chain.get_sealed_round(Round(round)));
+        let sealed_count: u32 = sealed_rounds.map(|sealed| sealed.list.len() as u32).sum();
+        self.record_uploads(now, (sealed_count + open_count).saturating_sub(last_count), target_interval);
+    }
+
+    /// Returns whether new sessions must be deferred.
+    pub fn is_ahead(&self, now: Duration) -> bool {
+        self.uploads.is_ahead(now)
+    }
+}
+
 /// `target_interval` is this worker's share of the target rate, as the time between two uploads. Zero means no target.
 #[derive(Default)]
 pub struct Pacer {
-    uploads: RateLimit,
     /// Uploads follow their starts by seconds, in which a spike would otherwise fill whole rounds.
     starts: RateLimit,
     deferred_sessions: VirtualQueue,
@@ -49,14 +79,9 @@ impl Pacer {
     /// The advice for a phone that may start its session, or that starts none.
     pub const WITHOUT_DEFERRAL: Pacing = Pacing { next_session: NEXT_SESSION, deferral: None };
 
-    /// Counts an acked upload.
-    pub fn record_upload(&mut self, now: Duration, target_interval: Duration) {
-        self.uploads.add_event(now, target_interval);
-    }
-
-    /// Returns the advice for a phone that is about to start a session.
-    pub fn advise_phone(&mut self, now: Duration, target_interval: Duration) -> Pacing {
-        if !target_interval.is_zero() && (self.uploads.is_ahead(now) || self.starts.is_ahead(now)) {
+    /// Returns the advice for a phone that is about to start a session. `is_ahead` is [`UploadSchedule::is_ahead`].
+    pub fn advise_phone(&mut self, now: Duration, target_interval: Duration, is_ahead: bool) -> Pacing {
+        if !target_interval.is_zero() && (is_ahead || self.starts.is_ahead(now)) {
             let mut window = self.deferred_sessions.add_phone(now, target_interval, MAX_QUEUE_TIME);
             self.deferral_count += 1;
             if self.deferral_count.is_multiple_of(RESERVE_STRIDE) && window.width_seconds > RESERVE.width_seconds {
@@ -125,9 +150,12 @@ mod tests {
     #[test]
     fn sessions_are_deferred_only_while_uploads_are_ahead_of_a_target() {
         for (target_interval, expected) in [(SECOND, [true, false]), (Duration::ZERO, [false, false])] {
-            let mut pacer = Pacer::default();
-            (0..100).for_each(|_| pacer.record_upload(Duration::ZERO, target_interval));
-            let is_deferred = |seconds| pacer.advise_phone(seconds * SECOND, target_interval).deferral.is_some();
+            let (mut schedule, mut pacer) = (UploadSchedule::default(), Pacer::default());
+            (0..100).for_each(|_| schedule.record_uploads(Duration::ZERO, 1, target_interval));
+            let is_deferred = |seconds| {
+                let now = seconds * SECOND;
+                pacer.advise_phone(now, target_interval, schedule.is_ahead(now)).deferral.is_some()
+            };
             assert_eq!([94, 95].map(is_deferred), expected);
         }
     }

@@ -13,11 +13,29 @@ pub struct Failure {
     pub code: ErrorCode,
     /// The cause, for people.
     pub detail: String,
+    /// Which of this worker's limits has refused the request. A call does not carry it, so no worker repeats another's refusal.
+    #[borsh(skip)]
+    pub(crate) limit: Option<LocalLimit>,
+}
+
+/// A limit that refuses a request as [`ErrorCode::Overloaded`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LocalLimit {
+    /// A queue is full for now.
+    Queue,
+    /// The device has exceeded a limit of its own.
+    Device,
 }
 
 impl Failure {
-    pub(crate) fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
-        Self { code, detail: detail.into() }
+    /// Returns a failure with `code` and `detail`.
+    pub fn new(code: ErrorCode, detail: impl Into<String>) -> Self {
+        Self { code, detail: detail.into(), limit: None }
+    }
+
+    /// Returns a refusal by `limit`.
+    pub(crate) fn from_limit(limit: LocalLimit, detail: impl Into<String>) -> Self {
+        Self { limit: Some(limit), ..Self::new(ErrorCode::Overloaded, detail) }
     }
 
     /// Logs `cause`, and returns a refusal that says only `detail`.
@@ -28,7 +46,7 @@ impl Failure {
 
     /// Returns the refusal of a token by `party`.
     pub(crate) fn from_token_error(party: Party, error: TokenError) -> Self {
-        let Self { code, detail } = error.into();
+        let Self { code, detail, .. } = error.into();
         Self::new(code, get_detail_prefix(party).to_owned() + &detail)
     }
 
@@ -67,5 +85,18 @@ fn get_detail_prefix(party: Party) -> &'static str {
     match party {
         Party::Leader => "at the leader, ",
         Party::Helper => "at the helper, ",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusal_of_another_worker_names_no_local_limit() {
+        let failure = Failure::from_limit(LocalLimit::Queue, "full");
+        let received: Failure = borsh::from_slice(&borsh::to_vec(&failure).unwrap()).unwrap();
+        assert_eq!(received, Failure::new(ErrorCode::Overloaded, "full"));
+        assert_ne!(received, failure);
     }
 }

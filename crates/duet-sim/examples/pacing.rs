@@ -8,7 +8,7 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use duet_client::PacingLimits;
-use duet_control::Pacer;
+use duet_control::{Pacer, UploadSchedule};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Binomial, Distribution};
@@ -63,6 +63,7 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
     let target_interval =
         Duration::from_secs((usize::from(is_paced) * DAY_SECONDS * worker_count) as u64) / phone_count as u32;
     let mut pacers = Vec::from_iter((0..worker_count).map(|_| Pacer::default()));
+    let mut schedule = UploadSchedule::default();
     let mut due_counts = vec![0_u64; end_second + PacingLimits::AFTER_ACK.max_delay.as_secs() as usize];
     // The phones that are still available when they are due.
     let mut available_counts = due_counts.clone();
@@ -76,7 +77,7 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
         let (now, is_measured) = (Duration::from_secs(second as u64), second >= first_second);
         let sessions = &mut running_sessions[second % SESSION_SECONDS];
         open_count += sessions.len();
-        sessions.drain(..).for_each(|worker_index| pacers[worker_index].record_upload(now, target_interval));
+        schedule.record_uploads(now, sessions.drain(..).count() as u32, target_interval / worker_count as u32);
         while open_count >= round_size {
             round_seconds.extend(is_measured.then_some(second - opened_at));
             (open_count, opened_at) = (open_count - round_size, second);
@@ -89,7 +90,7 @@ fn simulate_fleet(phone_count: usize, worker_count: usize, is_paced: bool) -> Re
         let woken_count = woken_count + available_counts[second];
         for _ in 0..woken_count {
             let worker_index = rng.random_range(0..worker_count);
-            let pacing = pacers[worker_index].advise_phone(now, target_interval);
+            let pacing = pacers[worker_index].advise_phone(now, target_interval, schedule.is_ahead(now));
             let delay = match pacing.deferral {
                 Some(window) => PacingLimits::AFTER_FAILURE.draw_delay(window, rng),
                 None => {

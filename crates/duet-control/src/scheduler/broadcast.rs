@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duet_ledger::Chain;
-use duet_protocol::Version;
 use duet_protocol::http::ErrorCode;
+use duet_protocol::{Party, Version};
 
 use super::{Conditions, Scheduler, get_memory_parameters};
-use crate::{ModelLocations, RoundStatus, WorkerCommand, WorkerShortage};
+use crate::{ModelLocations, RoundStatus, WorkerCommand, WorkerRole, WorkerShortage};
+
+/// A smaller change of the utilization causes no broadcast.
+const UTILIZATION_STEP_PERCENT: u8 = 5;
 
 impl Scheduler {
     /// Returns whether no active worker can connect to the other operator. No round can be published then, so both
@@ -23,7 +26,7 @@ impl Scheduler {
         chain.get_latest_version().is_none() || now >= self.get_registration_deadline()
     }
 
-    pub(super) fn broadcast_conditions(&mut self, chain: &Chain, conditions: &Conditions) {
+    pub(super) fn broadcast_conditions(&mut self, now: Duration, chain: &Chain, conditions: &Conditions) {
         if let Some(directory) = &conditions.peer_directory
             && self.peer_directory.as_ref() != Some(directory)
         {
@@ -52,6 +55,10 @@ impl Scheduler {
         // A new primary's directory is empty until the registration is complete.
         let shortage = WorkerShortage::find_among(workers, self.policy.copy_count)
             .filter(|_| !self.get_directory().members.is_empty());
+        let upload_interval = self.policy.round_interval / chain.clamp_round_size(self.policy.round_size);
+        // The uploads that a chain gains while it catches up are not new.
+        let counted_interval = if conditions.is_synchronized { upload_interval } else { Duration::ZERO };
+        self.upload_schedule.record_chain(now, chain, counted_interval);
         let status = Arc::new(RoundStatus {
             is_synchronized: conditions.is_synchronized,
             ledger_record: conditions.ledger_record.clone(),
@@ -72,13 +79,30 @@ impl Scheduler {
             copy_count: self.policy.copy_count as u32,
             uses_deltas: self.policy.uses_deltas(chain),
             batch_interval_ms: self.get_batch_interval().as_millis() as u32,
-            upload_interval_ns: (self.policy.round_interval / chain.clamp_round_size(self.policy.round_size)).as_nanos()
-                as u64,
+            upload_interval_ns: upload_interval.as_nanos() as u64,
+            is_ahead_of_schedule: self.upload_schedule.is_ahead(now),
+            utilization_percent: self.measure_utilization(),
         });
         if self.status.as_ref() != Some(&status) {
             self.status = Some(status.clone());
             self.membership.broadcast_command(WorkerCommand::SetStatus(status));
         }
+    }
+
+    /// Returns [`RoundStatus::utilization_percent`].
+    fn measure_utilization(&self) -> u8 {
+        let average_role = |has_role: fn(WorkerRole) -> bool| {
+            let workers = self.membership.list_active().filter(|worker| has_role(worker.role));
+            let (sum, count) = workers
+                .fold((0, 0), |(sum, count), worker| (sum + u32::from(worker.load.utilization_percent), count + 1));
+            (sum / u32::max(count, 1)) as u8
+        };
+        if self.party == Party::Helper {
+            return 0;
+        }
+        let percent = average_role(WorkerRole::serves_fetches).max(average_role(WorkerRole::evaluates_uploads));
+        let previous = self.status.as_ref().map(|status| status.utilization_percent);
+        previous.filter(|previous| previous.abs_diff(percent) < UTILIZATION_STEP_PERCENT).unwrap_or(percent)
     }
 
     pub(super) fn distribute_model(&mut self, chain: &Chain, conditions: &Conditions) {

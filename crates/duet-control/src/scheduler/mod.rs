@@ -143,6 +143,7 @@ pub struct Scheduler {
     /// The release that all workers were last told to record.
     distributed_release: Option<Release>,
     status: Option<Arc<RoundStatus>>,
+    upload_schedule: crate::UploadSchedule,
     peer_directory: Option<Arc<WorkerDirectory>>,
     distributed_version: Option<Version>,
     /// The time of the last scan, and the chain's open round and next version then.
@@ -171,6 +172,7 @@ impl Scheduler {
             releases: BTreeSet::new(),
             distributed_release: None,
             status: None,
+            upload_schedule: crate::UploadSchedule::default(),
             peer_directory: None,
             distributed_version: None,
             last_scan: None,
@@ -306,7 +308,7 @@ impl Scheduler {
         if is_registration_complete {
             self.storage.detect_total_loss(now, chain);
         }
-        self.broadcast_conditions(chain, conditions);
+        self.broadcast_conditions(now, chain, conditions);
         if is_registration_complete {
             self.distribute_model(chain, conditions);
             self.distribute_release(chain);

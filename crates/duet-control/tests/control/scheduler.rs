@@ -454,6 +454,22 @@ fn the_status_names_the_refusal_and_the_version_that_both_operators_have_loaded(
 }
 
 #[test]
+fn the_status_defers_sessions_until_the_uploads_of_all_workers_are_due() {
+    let mut harness = Harness::new(0);
+    let policy = Policy { round_interval: Duration::from_secs(20), ..harness.pair.policy.clone() };
+    harness.scheduler = Scheduler::new(Party::Leader, policy, MULTISET_KEY, Duration::ZERO);
+    harness.run_for(6000);
+    let is_ahead_after = |harness: &mut Harness, duration_ms| {
+        harness.run_for(duration_ms);
+        harness.scheduler.get_status().unwrap().is_ahead_of_schedule
+    };
+    assert!(!is_ahead_after(&mut harness, STEP_MS));
+    harness.pair.fill_round();
+    // A round's 20 s, less the credit of a lull and the permitted lead of 5 s each.
+    assert_eq!([9000, 2000].map(|duration_ms| is_ahead_after(&mut harness, duration_ms)), [true, false]);
+}
+
+#[test]
 fn weights_follow_the_evaluation_rate_within_bounds() {
     let mut harness = Harness::new(0);
     let rates = [1, 500, 1000, 1000, 1500, u32::MAX, 0];

@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use super::admission::{BatchPermit, Window};
 use super::keyring::Token;
 use crate::Failure;
+use crate::failure::LocalLimit;
 
 /// If no batch starts for this long, the waiting requests fail as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -53,19 +54,17 @@ pub(super) fn fail_batch(jobs: Vec<Job>, permit: BatchPermit, failure: &Failure)
 pub(super) fn create_queue(window: &Arc<Window>) -> (Queue, Batches) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let batches = Batches { receiver, window: window.clone(), size_step: 1, start_time: Instant::now() };
-    (Queue { sender, window: window.clone() }, batches)
+    (Queue { sender }, batches)
 }
 
 /// Each of its requests holds a reservation of memory, which bounds it.
 pub(super) struct Queue {
     sender: mpsc::UnboundedSender<Job>,
-    window: Arc<Window>,
 }
 
 impl Queue {
     /// Queues a request and returns the body of its response.
     pub(super) async fn process_request(&self, request: Request, token: Token) -> Result<Vec<u8>, Failure> {
-        self.window.record_arrival();
         let (response, receiver) = oneshot::channel();
         let _ = self.sender.send(Job { request, token, arrival_time: Instant::now(), response });
         receiver.await.unwrap_or_else(|_| Err(Failure::new(ErrorCode::NoVerdict, "the request was not answered")))
@@ -132,7 +131,7 @@ impl Batches {
 }
 
 pub(super) fn create_overload_failure() -> Failure {
-    Failure::new(ErrorCode::Overloaded, "the worker's queue is full")
+    Failure::from_limit(LocalLimit::Queue, "the worker's queue is full")
 }
 
 #[cfg(test)]

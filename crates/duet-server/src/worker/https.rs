@@ -19,20 +19,20 @@ use duet_protocol::http::{
     ServiceInfo, ServiceQuery, UPLOAD_PATH, VERSIONS_PATH,
 };
 use duet_protocol::{
-    ListingQuery, NamedListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round, SignedVersion,
-    Version, decode, encode,
+    DeviceId, ListingQuery, NamedListingQuery, OutcomeQuery, Party, Request, RequestHeader, RequestKind, Round,
+    SignedVersion, Version, decode, encode,
 };
 use duet_transport::Side;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::admission::{AdmissionControl, RequestPermit, TicketUse, create_request_limit_failure, parse_header};
+use super::admission::{AdmissionControl, RequestPermit, SessionAdmission, SessionPermit, TicketUse, parse_header};
 use super::batching::create_overload_failure;
 use super::endpoints::{EndpointMonitor, MAX_ENDPOINT_COUNT, find_balancer_url, sample_endpoints};
 use super::fetch::Fetcher;
 use super::fetch::ServingTables;
 use super::index::IndexService;
-use super::ingest::{Ingest, create_check_limit_failure, create_device_busy_failure};
+use super::ingest::{Ingest, create_device_busy_failure};
 use super::keyring::{Keyring, Token};
 use super::model_record::ModelRecorder;
 use super::operator_updates::OperatorUpdateApi;
@@ -42,6 +42,7 @@ use super::storage::Storage;
 use super::view::View;
 use super::{Identity, Shared};
 use crate::Failure;
+use crate::failure::LocalLimit;
 use crate::monitor::WorkerMetrics;
 
 /// A drained worker or a rotated key goes out of use within this time.
@@ -52,7 +53,7 @@ const CAPACITY_TIMEOUT: Duration = Duration::from_secs(2);
 const ADMITTED_CAPACITY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The queues stay long enough to keep the cores busy until refused phones return.
 const MAX_FETCH_BACKLOG: Duration = Duration::from_secs(3);
-/// The pace of the answers bounds the uploads, so only a burst of retries gets this far.
+/// The credits bound the uploads, so only a burst of retries gets this far.
 const MAX_UPLOAD_BACKLOG: Duration = Duration::from_secs(16);
 /// A request's priority adds up to this to `CAPACITY_TIMEOUT` and to `MAX_FETCH_BACKLOG`. Refused devices thus hold the
 /// backlog above the limit of later ones, and a device that never returns reserves nothing.
@@ -73,6 +74,7 @@ pub(crate) struct PhoneApi {
     view: Arc<View>,
     metrics: Arc<WorkerMetrics>,
     admission: Arc<AdmissionControl>,
+    sessions: SessionAdmission,
     endpoint_monitor: Arc<EndpointMonitor>,
     keyring: Arc<Keyring>,
     model_recorder: Arc<ModelRecorder>,
@@ -100,6 +102,12 @@ impl PhoneApi {
             view: shared.view.clone(),
             metrics: shared.metrics.clone(),
             admission: shared.admission.clone(),
+            sessions: SessionAdmission::new(
+                shared.view.clone(),
+                [shared.admission.fetch_window.clone(), shared.admission.upload_window.clone()],
+                shared.identity.deployment.get_geometry().row_count,
+                shared.compute.get_thread_count(),
+            ),
             endpoint_monitor: shared.endpoint_monitor.clone(),
             keyring: shared.keyring.clone(),
             model_recorder: shared.model_recorder.clone(),
@@ -141,11 +149,21 @@ impl PhoneApi {
         Ok((token, permit))
     }
 
-    /// Fails if this worker cannot take a request of `kind` and `priority`, whose body is not read yet.
-    async fn check_capacity(&self, kind: RequestKind, priority: f64) -> Result<(), Failure> {
+    /// Fails if this worker cannot take a request of `kind` and `priority`, whose body is not read yet. Returns a fetch's credit.
+    async fn check_capacity(
+        &self,
+        kind: RequestKind,
+        device: DeviceId,
+        priority: f64,
+    ) -> Result<Option<SessionPermit<'_>>, Failure> {
         let extension = MAX_PRIORITY_EXTENSION.mul_f64(priority);
         self.check_availability(kind, CAPACITY_TIMEOUT + extension).await?;
-        self.check_backlog(kind, extension)
+        self.check_backlog(kind, extension)?;
+        if kind != RequestKind::Fetch {
+            return Ok(None);
+        }
+        let admission = self.sessions.admit_fetch(device, MAX_FETCH_BACKLOG + extension);
+        self.metrics.time_stage("fetch_hold", admission).await.map(Some)
     }
 
     /// Resolves once every request of `kind` has been refused for [`MAX_BODY_OUTAGE`], other than for overload.
@@ -179,13 +197,12 @@ impl PhoneApi {
     }
 
     /// Fails if the queues are too long for a request of `kind`. Fetches are refused first, so that started sessions end.
-    /// No session starts while uploads are refused, so an upload needs no `extension`.
+    /// Credits end long before uploads are refused, so an upload needs no `extension`.
     fn check_backlog(&self, kind: RequestKind, extension: Duration) -> Result<(), Failure> {
-        let AdmissionControl { fetch_window, upload_window, .. } = &*self.admission;
         let has_capacity = match kind {
-            RequestKind::Fetch => fetch_window.estimate_fetch_delay(upload_window) <= MAX_FETCH_BACKLOG + extension,
+            RequestKind::Fetch => self.sessions.estimate_backlog() <= MAX_FETCH_BACKLOG + extension,
             RequestKind::PageFetch => self.index.estimate_queue_delay() <= MAX_FETCH_BACKLOG + extension,
-            RequestKind::Upload => !upload_window.exceeds_delay(MAX_UPLOAD_BACKLOG),
+            RequestKind::Upload => !self.sessions.exceeds_upload_wait(MAX_UPLOAD_BACKLOG),
         };
         if has_capacity { Ok(()) } else { Err(create_overload_failure()) }
     }
@@ -212,7 +229,7 @@ impl PhoneApi {
     fn is_capacity_failure(&self, request: &Request, failure: &Failure) -> bool {
         match (failure.code, request.get_header()) {
             (ErrorCode::Overloaded, _) => {
-                *failure == create_overload_failure()
+                failure.limit == Some(LocalLimit::Queue)
                     || is_overload_failure(failure) && self.view.find_refusal().is_some()
             }
             // The version is published, so a busy worker is still loading it.
@@ -271,8 +288,16 @@ async fn post_request(
         let count_upload = || (kind == RequestKind::Upload).then(|| api.admission.upload_window.add_request());
         let waiting_upload = count_upload();
         let outcome_monitor = &api.admission.outcome_monitor;
-        let capacity = api.check_capacity(kind, priority).await;
-        capacity.inspect_err(|failure| outcome_monitor.record_refusal(kind, device, failure))?;
+        match kind {
+            RequestKind::Fetch => {
+                let directory = api.view.get_directory(Side::Own);
+                api.sessions.record_route(&directory, find_balancer_url(&directory, &head).is_some());
+            }
+            RequestKind::Upload => api.sessions.lock_credits().record_upload(device),
+            RequestKind::PageFetch => {}
+        }
+        let capacity = api.check_capacity(kind, device, priority).await;
+        let session_permit = capacity.inspect_err(|failure| outcome_monitor.record_refusal(kind, device, failure))?;
         let sent_bytes = body.size_hint().lower();
         let body = trees.complete_body(deployment.get_catalog(), &token.claims, &head.headers, body)?;
         let mut read = pin!(permit.read_body(deployment, body, sent_bytes));
@@ -293,19 +318,21 @@ async fn post_request(
         if result.as_ref().map_or_else(|failure| awaits_capacity(kind, failure), |_| kind == RequestKind::Fetch) {
             trees.insert_request(deployment.get_catalog(), device, &request);
         }
-        Ok::<_, Failure>((answer_permit.attach_answer(result?), start_time.elapsed()))
+        let response = result?;
+        session_permit.into_iter().for_each(SessionPermit::record_answer);
+        if kind == RequestKind::Upload {
+            api.sessions.lock_credits().record_ack(device, start_time.elapsed());
+        }
+        Ok::<_, Failure>((answer_permit.attach_answer(response), start_time.elapsed()))
     }
     .await;
     let kind_name = if kind == RequestKind::Upload { "upload" } else { "fetch" };
     api.metrics
         .record_request(kind_name, result.as_ref().map(|(_, duration)| *duration).map_err(|failure| failure.code));
-    if kind == RequestKind::Upload && result.is_ok() {
-        api.pacer.record_upload();
-    }
     result.map(|(response, _)| response).map_err(|failure| ProblemResponse {
         retry_window: match (kind, failure.code) {
             (RequestKind::Fetch | RequestKind::PageFetch, ErrorCode::Overloaded) => {
-                Some(api.pacer.refuse_fetch(api.admission.fetch_window.get_interval()))
+                Some(api.pacer.refuse_fetch(api.admission.fetch_window.get_interval().max(api.sessions.get_interval())))
             }
             (_, ErrorCode::DeviceLimit) => Some(DEVICE_LIMIT_WINDOW),
             _ => None,
@@ -322,8 +349,7 @@ async fn post_request(
 
 /// Returns whether the queues, the memory or the rounds are full. A device that exceeds its own limits gets the same code.
 fn is_overload_failure(failure: &Failure) -> bool {
-    failure.code == ErrorCode::Overloaded
-        && ![create_request_limit_failure(), create_check_limit_failure()].contains(failure)
+    failure.code == ErrorCode::Overloaded && failure.limit != Some(LocalLimit::Device)
 }
 
 /// Returns whether an upload was refused only until a queue or a round has room for it.

@@ -25,14 +25,10 @@ impl PhonePacer {
         Self { identity, view, start_time: Instant::now(), pacer: Mutex::default() }
     }
 
-    pub(super) fn record_upload(&self) {
-        let target_interval = self.get_target_interval();
-        self.pacer.lock().record_upload(self.start_time.elapsed(), target_interval);
-    }
-
     pub(super) fn advise_phone(&self) -> Pacing {
         let target_interval = self.get_target_interval();
-        self.pacer.lock().advise_phone(self.start_time.elapsed(), target_interval)
+        let is_ahead = self.view.get_status().is_ok_and(|status| status.is_ahead_of_schedule);
+        self.pacer.lock().advise_phone(self.start_time.elapsed(), target_interval, is_ahead)
     }
 
     pub(super) fn refuse_fetch(&self, fetch_interval: Duration) -> Window {
@@ -43,7 +39,8 @@ impl PhonePacer {
         self.pacer.lock().get_refusal_delay(self.start_time.elapsed())
     }
 
-    /// The workers divide the target rate as phones choose among them: by weight.
+    /// The workers divide the target rate as phones choose among them: by weight. New phones know only the
+    /// operator's `endpoints`, which divide it equally.
     fn get_target_interval(&self) -> Duration {
         let interval_ns = self.view.get_status().map_or(0, |status| status.upload_interval_ns);
         if interval_ns == 0 {
@@ -53,6 +50,12 @@ impl PhonePacer {
         let members = directory.list_serving();
         let own_member = members.iter().find(|member| member.id == self.identity.id);
         let own_weight = own_member.map_or(Member::MEDIAN_WEIGHT, |member| member.weight.max(1));
-        Duration::from_nanos(interval_ns) * members.iter().map(|member| member.weight).sum::<u32>() / own_weight
+        let interval = Duration::from_nanos(interval_ns);
+        let own_interval = interval * members.iter().map(|member| member.weight).sum::<u32>() / own_weight;
+        let endpoints = &self.identity.deployment.get_profile(self.identity.party).endpoints;
+        match endpoints.iter().any(|url| self.identity.info.has_url(url)) {
+            true => own_interval.min(interval * endpoints.len() as u32),
+            false => own_interval,
+        }
     }
 }

@@ -27,7 +27,7 @@ impl IntoResponse for Failure {
 
 impl IntoResponse for ProblemResponse {
     fn into_response(self) -> Response {
-        let Self { failure: Failure { code, detail }, retry_window, open_round, has_upload, refusal_ticket } = self;
+        let Self { failure: Failure { code, detail, .. }, retry_window, open_round, has_upload, refusal_ticket } = self;
         let name = get_code_name(code);
         let status = StatusCode::from_u16(code.get_status()).expect("every code has a valid status");
         let mut headers = HeaderMap::new();

@@ -120,9 +120,14 @@ impl View {
         status.refusal.as_ref().is_some_and(|(_, reason)| reason == DISCONNECTED_REASON)
     }
 
+    /// Returns whether sealed rounds leave no room for uploads.
+    pub(crate) fn are_rounds_full(&self) -> bool {
+        self.get_status().is_ok_and(|status| is_overloaded(&status))
+    }
+
     /// Waits for at most `timeout` while sealed rounds leave no room for uploads.
     pub(crate) async fn wait_for_capacity(&self, timeout: Duration) {
-        if self.get_status().is_ok_and(|status| is_overloaded(&status)) {
+        if self.are_rounds_full() {
             let _ = tokio::time::timeout(timeout, self.wait_for_status(|status| !is_overloaded(status))).await;
         }
     }
@@ -130,7 +135,7 @@ impl View {
     /// Returns why uploads are refused.
     pub(crate) fn find_refusal(&self) -> Option<Failure> {
         self.get_status()
-            .map_or_else(Some, |status| status.refusal.clone().map(|(code, detail)| Failure { code, detail }))
+            .map_or_else(Some, |status| status.refusal.clone().map(|(code, detail)| Failure::new(code, detail)))
     }
 
     /// Resolves when a part of either operator is known to be unreachable.

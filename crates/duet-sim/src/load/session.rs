@@ -93,7 +93,7 @@ impl Load {
         let Some(kind) = plan.upload else { return Ok(SessionResult::EndedAsPlanned) };
 
         let awaited_round = plan.is_late.then(|| self.join_late_phones()).flatten();
-        let training_time = self.scenario.phones.get_training_time();
+        let training_time = self.scenario.phones.draw_training_time(&mut rng);
         if awaited_round.is_some() || !training_time.is_zero() {
             drop(_slot);
             // This closes the connection, because the phones that wait can far outnumber the file descriptors.

@@ -126,6 +126,8 @@ pub struct Phones {
     pub false_checksum: f64,
     /// The wait between fetch and upload.
     pub training_seconds: f64,
+    /// If set, that wait is uniform from this to `training_seconds`.
+    pub min_training_seconds: Option<f64>,
     /// The rate at which a phone sends. 0 is unlimited.
     pub uplink_kbit_per_second: f64,
     /// A phone goes offline when a request has failed for this long. By default it retries until it has an answer.
@@ -175,7 +177,13 @@ impl Phones {
         self.malformed + self.hostile_values + self.forged_values == 0.0
     }
 
-    /// Returns the wait between fetch and upload.
+    /// Draws one session's wait between fetch and upload.
+    pub(crate) fn draw_training_time(&self, rng: &mut impl rand::Rng) -> Duration {
+        let draw_seconds = |min_seconds| rand::RngExt::random_range(rng, min_seconds..=self.training_seconds);
+        Duration::from_secs_f64(self.min_training_seconds.map_or(self.training_seconds, draw_seconds))
+    }
+
+    /// Returns the longest wait between fetch and upload.
     pub(crate) fn get_training_time(&self) -> Duration {
         Duration::from_secs_f64(self.training_seconds)
     }
@@ -215,6 +223,12 @@ impl Phones {
             "drop_after_fetch + drop_during_upload + one_sided + malformed is {unacked}, so no upload would be acked"
         );
         check_range("phones.training_seconds", self.training_seconds, 0.0, MAX_SECONDS)?;
+        check_range(
+            "phones.min_training_seconds",
+            self.min_training_seconds.unwrap_or(0.0),
+            0.0,
+            self.training_seconds,
+        )?;
         check_range("phones.retry_timeout_seconds", self.retry_timeout_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
         match self.uplink_kbit_per_second {
             0.0 => Ok(()),

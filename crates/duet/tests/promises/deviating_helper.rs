@@ -114,7 +114,7 @@ impl DeviatingHelper {
             Some(Deviation::FalseRejection) => ErrorCode::Malformed,
             _ => return Ok(response),
         };
-        Ok(response.map(|_| vec![Err(Failure { code, detail: "a false failure".into() })]))
+        Ok(response.map(|_| vec![Err(Failure::new(code, "a false failure"))]))
     }
 
     async fn handle_finish_relay(self: Arc<Self>, mut request: FinishRelay) -> Result<Result<RelayResult, Failure>> {

@@ -78,7 +78,7 @@ async fn forward_fetch(State(worker): State<Arc<DeviatingWorker>>, headers: Head
 async fn forward_version(State(worker): State<Arc<DeviatingWorker>>, Path(name): Path<String>) -> Response {
     match worker.cluster.connection.get_version(Party::Leader, name.parse().ok().map(Version)).await {
         Ok(version) => Json(version).into_response(),
-        Err(error) => Failure { code: ErrorCode::NotFound, detail: error.to_string() }.into_response(),
+        Err(error) => Failure::new(ErrorCode::NotFound, error.to_string()).into_response(),
     }
 }
 
@@ -96,7 +96,7 @@ async fn apply_and_reject_upload(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let create_failure = |code| Failure { code, detail: "a false failure".into() }.into_response();
+    let create_failure = |code| Failure::new(code, "a false failure").into_response();
     if body.len() < Request::get_length(worker.cluster.nodes.get_deployment().get_catalog(), RequestKind::Upload) {
         return create_failure(ErrorCode::UnknownTree);
     }
@@ -110,7 +110,7 @@ async fn forward_request(cluster: &TestCluster, path: &str, headers: &HeaderMap,
     request.write(body).await;
     match request.read_response().await {
         (head, body) if head.starts_with("http/1.1 200") => body.into_response(),
-        (_, body) => Failure { code: ErrorCode::Unavailable, detail: String::from_utf8(body).unwrap() }.into_response(),
+        (_, body) => Failure::new(ErrorCode::Unavailable, String::from_utf8(body).unwrap()).into_response(),
     }
 }
 

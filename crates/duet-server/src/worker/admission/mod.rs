@@ -2,9 +2,11 @@
 
 mod body;
 mod budget;
+mod credits;
 mod leases;
 mod outcomes;
 mod refusals;
+mod sessions;
 mod trees;
 mod window;
 
@@ -14,7 +16,6 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use duet_protocol::http::ErrorCode;
 use duet_protocol::{Deployment, DeviceId, IndexRecord, RequestKind};
 use duet_transport::{ConnectionHandle, ProtectionGuard, Source};
 use parking_lot::Mutex;
@@ -26,12 +27,14 @@ use self::leases::{LeaseRecords, LeaseStore};
 use self::outcomes::OutcomeMonitor;
 use self::refusals::UsedTickets;
 pub(super) use self::refusals::{TicketIssuer, TicketUse};
+pub(super) use self::sessions::{SessionAdmission, SessionPermit};
 use self::trees::TreeCache;
 pub(super) use self::trees::parse_header;
 pub(super) use self::window::{BatchPermit, VECTOR_KEY_COUNT, Window};
 use super::batching::create_overload_failure;
 use super::limits::Limits;
 use crate::Failure;
+use crate::failure::LocalLimit;
 
 /// A phone has one request in progress. The others are attempts whose connections broke, and that have yet to time out.
 const MAX_REQUESTS_PER_DEVICE: usize = 4;
@@ -168,9 +171,9 @@ impl AdmissionControl {
     }
 }
 
-pub(super) fn create_request_limit_failure() -> Failure {
+fn create_request_limit_failure() -> Failure {
     let detail = format!("the device already has {MAX_REQUESTS_PER_DEVICE} requests in progress at this worker");
-    Failure::new(ErrorCode::Overloaded, detail)
+    Failure::from_limit(LocalLimit::Device, detail)
 }
 
 impl RequestPermit<'_> {
@@ -240,6 +243,8 @@ impl AsRef<[u8]> for AdmittedResponse {
 
 #[cfg(test)]
 mod tests {
+    use duet_protocol::http::ErrorCode;
+
     use super::*;
 
     #[test]

@@ -89,7 +89,6 @@ impl Fetcher {
         loop {
             // A scan needs larger batches than a pass does.
             window.set_target(2 * self.count_rows_per_thread(), self.get_lingers().1);
-            window.wait_for_demand(&self.admission.upload_window).await;
             let (jobs, permit) = batches.gather_batch(FETCH_BATCH_SIZE, || self.get_lingers().0).await?;
             window.set_epoch(self.view.get_status().map_or(0, |status| status.epoch));
             self.metrics.record_window("fetch", window.get_status().limit);
@@ -146,8 +145,7 @@ impl Fetcher {
             Err(failure) => return fail_batch(jobs, permit, &failure),
         };
         permit.record_success();
-        let release = self.admission.upload_window.pace_answers(responses, |(job, response)| job.respond(response));
-        self.metrics.time_stage("fetch_hold", release).await;
+        responses.into_iter().for_each(|(job, response)| job.respond(response));
     }
 
     async fn compute_responses(

@@ -24,7 +24,6 @@ use tokio::sync::Mutex;
 pub(super) use self::ack::create_device_busy_failure;
 use self::challenges::ChallengeCaches;
 use self::relay::PendingRelays;
-pub(crate) use self::screening::create_check_limit_failure;
 use crate::api::GetBacklog;
 use crate::gateway::Uplink;
 use crate::monitor::WorkerMetrics;

@@ -67,9 +67,9 @@ impl Ingest {
     }
 }
 
-pub(crate) fn create_check_limit_failure() -> Failure {
+fn create_check_limit_failure() -> Failure {
     let detail = "the device would exceed max_device_failures if its uploads that are being checked failed";
-    Failure::new(ErrorCode::Overloaded, detail)
+    Failure::from_limit(crate::failure::LocalLimit::Device, detail)
 }
 
 fn describe_upload(request: &Request, device: DeviceId) -> ScreenedUpload {

@@ -21,6 +21,8 @@ use crate::worker::view::wait_for_value;
 
 /// The most workers that one hedged call tries.
 const MAX_ATTEMPTS: usize = 4;
+/// After this many refusals for overload the other workers are probably full too, and each attempt sends the request again.
+const MAX_OVERLOAD_REFUSALS: usize = 2;
 
 impl Network {
     /// Sends an idempotent `request` to the worker `id`, through a proxy if the direct link is or becomes broken. It fails
@@ -93,7 +95,7 @@ impl Network {
         let mut attempts = FuturesUnordered::new();
         let mut tried: Vec<WorkerId> = Vec::new();
         let (mut needs_attempt, mut attempt_time) = (true, Instant::now());
-        let candidates = &candidates[..candidates.len().min(MAX_ATTEMPTS)];
+        let (mut candidates, mut refusal_count) = (&candidates[..candidates.len().min(MAX_ATTEMPTS)], 0);
         loop {
             if let Some(id) = candidates.get(tried.len()).map(WorkerInfo::get_id) {
                 if let Some(&previous) = tried.last() {
@@ -120,6 +122,10 @@ impl Network {
                         Ok(Err(refusal)) => refusal,
                         Err(error) => Failure::from_outage("a worker is unreachable", error),
                     };
+                    refusal_count += usize::from(failure.code == ErrorCode::Overloaded);
+                    if refusal_count >= MAX_OVERLOAD_REFUSALS {
+                        candidates = &candidates[..tried.len()];
+                    }
                     needs_attempt = true;
                 }
                 () = sleep(hedge_delay) => {

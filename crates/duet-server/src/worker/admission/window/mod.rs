@@ -1,10 +1,6 @@
 //! Keeps as many fetches, or uploads, in progress as their [`ConcurrencyLimit`] allows, and measures the queue before it.
-//!
-//! Each answer to a fetch leads to an upload, so answers leave at the pace of the uploads' window. Under saturation sessions
-//! therefore wait before their fetch, where a refusal costs nothing, and an upload finds short queues.
 
 mod limit;
-mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -13,23 +9,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::Instant;
 
 use self::limit::{ConcurrencyLimit, Sample};
-use self::pace::Pace;
 
 /// The target latency of a pipeline whose kernels take no time. It covers the variance of its queues.
 const BASE_TARGET: Duration = Duration::from_secs(1);
 /// A worker of one core needs about 2 s of requests in progress at 2,000,000 rows, or its batches shrink.
 const TARGET_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(500);
-/// Until more is measured, answers leave as fast as a worker could evaluate their uploads at twice the kernel's time.
-const INITIAL_INTERVAL_PER_ROW_AND_THREAD: Duration = Duration::from_nanos(10);
-/// Answers that are due within this time leave together, because a timer has a resolution of 1 ms.
-const MIN_RELEASE_INTERVAL: Duration = Duration::from_millis(20);
 /// The keys that a pass evaluates in one vector.
 pub(crate) const VECTOR_KEY_COUNT: usize = 4;
-/// An answer leaves after this long at any pace, well before its phone gives up.
-const MAX_HOLD_TIME: Duration = Duration::from_secs(10);
+/// A window counts as saturated for this long after a queue in its pipeline.
+const SATURATION_MEMORY: Duration = Duration::from_secs(10);
 /// The base latency is measured again at most once in this many epochs of 10 s.
 const PROBE_PERIOD_EPOCHS: u64 = 3;
 
@@ -37,18 +28,14 @@ pub(crate) struct Window {
     state: Mutex<State>,
     /// Wakes the waiters when a count falls or the limit changes.
     change_signal: Notify,
-    /// When answers last left, and how many. Its lock is the queue of the answers that are held.
-    last_release: tokio::sync::Mutex<(Instant, usize)>,
 }
 
 struct State {
     limit: ConcurrencyLimit,
-    pace: Pace,
+    saturation_time: Option<Instant>,
     /// The requests in progress, and those that wait to start.
     request_count: usize,
     in_flight_count: usize,
-    /// The answers that wait for this window's pace.
-    held_count: usize,
     /// When a batch last ended, or started as the only one.
     progress_time: Instant,
 }
@@ -75,14 +62,12 @@ impl Default for Window {
         Self {
             state: Mutex::new(State {
                 limit,
-                pace: Pace::default(),
+                saturation_time: None,
                 request_count: 0,
-                held_count: 0,
                 in_flight_count: 0,
                 progress_time: Instant::now(),
             }),
             change_signal: Notify::new(),
-            last_release: tokio::sync::Mutex::new((Instant::now(), 0)),
         }
     }
 }
@@ -90,9 +75,11 @@ impl Default for Window {
 impl Window {
     /// Sets the target latency for kernels that have `rows_per_thread`, and for `batching_delay` on the way.
     pub(crate) fn set_target(&self, rows_per_thread: u32, batching_delay: Duration) {
-        let State { limit, pace, .. } = &mut *self.state.lock();
-        limit.min_target = BASE_TARGET + TARGET_PER_ROW_AND_THREAD * rows_per_thread + batching_delay;
-        pace.initial_interval = INITIAL_INTERVAL_PER_ROW_AND_THREAD * rows_per_thread;
+        self.state.lock().limit.min_target = BASE_TARGET + TARGET_PER_ROW_AND_THREAD * rows_per_thread + batching_delay;
+    }
+
+    pub(crate) fn get_target(&self) -> Duration {
+        self.state.lock().limit.get_target()
     }
 
     /// Passes on the ledger's `epoch`, which changes at the same time at all workers.
@@ -106,9 +93,9 @@ impl Window {
         scopeguard::guard(self, |window| window.update_state(|state| state.request_count -= 1))
     }
 
-    /// Records that a request has entered the queue.
-    pub(crate) fn record_arrival(&self) {
-        self.state.lock().pace.record_upload();
+    /// Returns the requests that wait or are in progress.
+    pub(crate) fn count_requests(&self) -> usize {
+        self.state.lock().request_count
     }
 
     pub(crate) fn get_status(&self) -> WindowStatus {
@@ -138,19 +125,6 @@ impl Window {
         latency.mul_f64(if is_growing { window_count.log2() } else { window_count - 1.0 })
     }
 
-    /// Returns how long a new fetch would wait beyond the target latency, if `upload_window` paces this window's answers.
-    pub(crate) fn estimate_fetch_delay(&self, upload_window: &Self) -> Duration {
-        let interval = {
-            let state = upload_window.state.lock();
-            state.pace.get_steady_interval(&state.limit)
-        };
-        let hold_time = {
-            let state = self.state.lock();
-            (interval * state.request_count as u32).saturating_sub(state.limit.get_target())
-        };
-        upload_window.estimate_delay() + self.estimate_delay().max(hold_time)
-    }
-
     /// Returns the time between two requests at the highest throughput that the pipeline has recently shown.
     pub(crate) fn get_interval(&self) -> Duration {
         self.state.lock().limit.get_interval()
@@ -164,30 +138,11 @@ impl Window {
 
     /// Returns how long a batch may wait to reach `batch_size`. That costs nothing while it would wait in a queue instead.
     pub(crate) fn get_saturated_linger(&self, batch_size: usize) -> Duration {
-        let State { limit, pace, .. } = &*self.state.lock();
-        if pace.is_saturated() {
+        let State { limit, saturation_time, .. } = &*self.state.lock();
+        if saturation_time.is_some_and(|time| time.elapsed() <= SATURATION_MEMORY) {
             (limit.get_interval() * batch_size as u32).min(limit.get_target() / 4)
         } else {
             Duration::ZERO
-        }
-    }
-
-    /// Waits until the answers that `upload_window` holds, and those in progress, last it no longer than the target latency.
-    /// Fetches gather meanwhile, so a saturated worker scans for large batches.
-    pub(crate) async fn wait_for_demand(&self, upload_window: &Self) {
-        loop {
-            let (interval, held_count) = {
-                let State { limit, pace, request_count, held_count, .. } = &*upload_window.state.lock();
-                (pace.get_interval(limit, *request_count), *held_count)
-            };
-            let (target, in_flight_count) = {
-                let state = self.state.lock();
-                (state.limit.get_target(), state.in_flight_count)
-            };
-            if interval * (held_count + in_flight_count) as u32 <= target {
-                return;
-            }
-            sleep(target / 16).await;
         }
     }
 
@@ -220,37 +175,6 @@ impl Window {
         }
     }
 
-    /// Calls `release` for each of `answers`, at the pace at which this window takes the requests that they cause.
-    pub(crate) async fn pace_answers<T>(&self, answers: Vec<T>, mut release: impl FnMut(T)) {
-        self.state.lock().held_count += answers.len();
-        let mut answers =
-            scopeguard::guard(answers.into_iter(), |answers| self.state.lock().held_count -= answers.len());
-        let pace = async {
-            let mut last_release = self.last_release.lock().await;
-            while answers.len() > 0 {
-                let change = self.change_signal.notified();
-                let (interval, limit) = {
-                    let State { limit, pace, request_count, .. } = &*self.state.lock();
-                    (pace.get_interval(limit, *request_count), limit.get_limit())
-                };
-                let release_time = last_release.0 + interval * last_release.1 as u32;
-                if Instant::now() < release_time {
-                    let _ = timeout_at(release_time, change).await;
-                    continue;
-                }
-                // Answers leave in groups, so that their uploads share segments.
-                let group_size = limit.div_ceil(4).max(MIN_RELEASE_INTERVAL.div_duration_f64(interval) as usize);
-                *last_release = (Instant::now(), answers.by_ref().take(group_size).map(&mut release).count());
-                let State { pace, held_count, .. } = &mut *self.state.lock();
-                *held_count -= last_release.1;
-                pace.record_answers(last_release.1);
-            }
-        };
-        let _ = timeout(MAX_HOLD_TIME, pace).await;
-        self.state.lock().held_count -= answers.len();
-        answers.by_ref().for_each(release);
-    }
-
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         update(&mut self.state.lock());
         self.change_signal.notify_waiters();
@@ -262,11 +186,10 @@ impl BatchPermit {
     pub(crate) fn record_success(self) {
         let Self { batch_size, in_flight_count, limit, start_time, is_probe, .. } = self;
         let sample = Sample { batch_size, in_flight_count, limit, latency: start_time.elapsed(), is_probe };
-        let State { limit, pace, request_count, .. } = &mut *self.window.state.lock();
+        let State { limit, saturation_time, request_count, .. } = &mut *self.window.state.lock();
         limit.record_sample(sample);
-        pace.record_acks(batch_size);
         if limit.has_queue() && *request_count > limit.get_limit() / 2 {
-            pace.record_saturation();
+            *saturation_time = Some(Instant::now());
         }
     }
 

@@ -1,11 +1,13 @@
-//! Runs the windows against a model of a cluster, in virtual time.
+//! Runs the windows and the credits against a model of a cluster, in virtual time.
 
+use duet_protocol::DeviceId;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use super::*;
+use crate::worker::admission::SessionAdmission;
 
 const OVERLOAD_FACTOR: u32 = 5;
 const WARM_UP: Duration = Duration::from_secs(45);
@@ -67,7 +69,6 @@ type Responder = oneshot::Sender<()>;
 /// Queues a request at `window`, and waits for its response.
 async fn send_request(window: &Window, queue: &mpsc::UnboundedSender<Responder>) {
     let (_request, (responder, response)) = (window.add_request(), oneshot::channel());
-    window.record_arrival();
     let _ = (queue.send(responder), response.await);
 }
 
@@ -86,25 +87,32 @@ async fn gather_batch(
 
 async fn run_worker(cluster: SharedCluster, worker_index: usize) {
     let (fetch_window, upload_window) = (Arc::<Window>::default(), Arc::<Window>::default());
-    upload_window.state.lock().pace.initial_interval = INITIAL_INTERVAL_PER_ROW_AND_THREAD * 500_000;
+    let sessions =
+        Arc::new(SessionAdmission::new(Arc::default(), [fetch_window.clone(), upload_window.clone()], 100_000, 1));
     let ((fetch_sender, mut fetches), (upload_sender, mut uploads)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let run_session = || {
         let (cluster, fetch_window, upload_window) = (cluster.clone(), fetch_window.clone(), upload_window.clone());
         let (fetch_sender, upload_sender) = (fetch_sender.clone(), upload_sender.clone());
+        let (sessions, device) = (sessions.clone(), DeviceId(cluster.lock().rng.random()));
         async move {
-            if fetch_window.estimate_fetch_delay(&upload_window) > Duration::from_secs(3) {
+            let max_backlog = Duration::from_secs(3);
+            if sessions.estimate_backlog() > max_backlog {
                 return;
             }
+            let Ok(permit) = sessions.admit_fetch(device, max_backlog).await else { return };
             send_request(&fetch_window, &fetch_sender).await;
+            permit.record_answer();
             let Model { training_time, upload_share, .. } = cluster.lock().model;
             let delay = cluster.lock().draw_duration(training_time);
             sleep(delay).await;
             if cluster.lock().rng.random_bool(upload_share) {
                 let start_time = Instant::now();
                 cluster.lock().refused_upload_count +=
-                    usize::from(upload_window.exceeds_delay(Duration::from_secs(16)));
+                    usize::from(sessions.exceeds_upload_wait(Duration::from_secs(16)));
+                sessions.lock_credits().record_upload(device);
                 send_request(&upload_window, &upload_sender).await;
+                sessions.lock_credits().record_ack(device, start_time.elapsed());
                 cluster.lock().acks.push((worker_index, start_time.elapsed()));
             }
         }
@@ -122,14 +130,13 @@ async fn run_worker(cluster: SharedCluster, worker_index: usize) {
     };
     let run_fetches = async {
         loop {
-            fetch_window.wait_for_demand(&upload_window).await;
             let (batch, permit) = gather_batch(&fetch_window, &mut fetches, 128).await;
-            let (window, base_latency) = (upload_window.clone(), cluster.lock().model.base_latency);
+            let base_latency = cluster.lock().model.base_latency;
             let latency = cluster.lock().draw_duration(base_latency);
             tokio::spawn(async move {
                 sleep(latency).await;
                 permit.record_success();
-                window.pace_answers(batch, drop).await;
+                drop(batch);
             });
         }
     };

@@ -1,0 +1,61 @@
+# Credits for sessions
+
+[docs/reference/phone-network.md](../docs/reference/phone-network.md#overload) describes the result. It replaces [the pace of the answers](pace-of-answers.md), and keeps [the limits](flow-control.md) on requests in progress.
+
+## The design
+
+The pace reacted to the queue of uploads, which shows an excess one training time late. [So it oscillated](bugs/admission-oscillated-with-slow-phones.md). Now a fetch takes a credit before its body is read,
+and each leader worker keeps three estimates in one state machine without I/O (`worker/admission/credits/`):
+
+| Estimate | Source |
+|---|---|
+| The uploads that are still to come | For each age, the uploads that came at that age, divided by the sessions that have reached it. Abandoned sessions thus need no timeout. |
+| The uploads for each session | The same counts, and the uploads whose fetch went elsewhere |
+| The capacity | The rate of acks while uploads queue. Otherwise up to 1.5 times that rate, as far as the utilization of the leader's busier role allows. An outage measures nothing. |
+
+A credit is free while the expected and queued uploads are fewer than the capacity times the sum of the training time and the target latency. Credits are also spaced evenly, or a cold start's burst would return in every training time.
+
+The primary does not hand them out. It sees neither fetches nor training times, and a failover would lose them. It sends only the utilization.
+
+A refusal by a worker's own queue now has a typed cause that no call carries, so only that worker repeats the request. A hedged call ends after two refusals for overload.
+
+## The model
+
+Seeded, in virtual time, with 4 workers, 200 uploads a second, and 13% of the sessions without an upload. Every run starts cold. Each cell has the acks from 240 to 600 s as a share of the capacity, and the upload p99 of the whole run.
+Under 1% of the uploads were refused in all of them.
+
+| Phones train for | 0 s | 20 s | 45 s | 1 to 120 s |
+|---|---|---|---|---|
+| Twice the capacity, first estimate 0.7 of it | 100%, 2.8 s | 100%, 3.4 s | 98%, 2.7 s | 98%, 2.4 s |
+| Five times, first estimate 0.4 | 100%, 2.8 s | 99%, 3.8 s | 96%, 2.4 s | 93%, 2.1 s |
+| Twice, each upload at a random worker | 99%, 1.8 s | 100%, 2.6 s | 99%, 3.4 s | 98%, 2.5 s |
+| Twice, first estimate 1.2 | 100%, 2.8 s | 100%, 4.8 s | 99%, 8.9 s | 100%, 6.3 s |
+| Twice, saturated at a utilization of 40% | 100%, 2.8 s | 99%, 6.4 s | 99%, 15 s | 100%, 9.0 s |
+| Twice, with the acks from 55 to 115 s after an outage of 12 s | 101%, 2.8 s | 100%, 14 s | 99%, 11 s | 99%, 11 s |
+
+## Real processes
+
+These used `benchmarks/scenarios/overload/`, on five hyperthreads of a machine whose load average was 25 to 230. The speed that they got changed by a factor of 1.7, so the rates compare poorly. Each is one run, and passed its checks.
+
+| Load | Program | 4,000 updates published after | Refused uploads | Upload p99 |
+|---|---|---|---|---|
+| A closed loop of fast phones | The pace, dev profile | 195 s | 3 | 8.2 s |
+| | An early version of the credits, dev profile | 195 s | 0 | 7.8 s |
+| 80 sessions a second, 20 s of training | The pace, release profile, the first 4 of 7 rounds | 235 s | 16,017 | 32 to 54 s in each round |
+| | Credits, dev profile, 4 rounds | 181 s | 115 | 6 to 19 s in each round |
+
+The last run's first estimate was about 1.3 times what it got, and all its refusals were in the second round. The other scenarios in that directory have no complete run with credits.
+
+## What failed
+
+- **Rates over half a training time** overshot once, for a p99 of 5.2 s at 20 s.
+- **A headroom of 2** refused 6% of the uploads when the utilization did not show the bottleneck.
+- **Waiting 120 s before trusting the share of uploads** used 34% of the capacity when 9 in 10 fetches were recommendations. The wait now follows the training time.
+- **Counting a fetch only by its age** leaked credits while fetches queued, because the forecast took them for abandoned.
+
+## Limits
+
+- An excess shows only one training time later. A first estimate of 1.5 times the capacity refused 8% of the uploads in the model at 45 s.
+- A cold worker that gets only recommendations answers them at the assumed rate of uploads for 2 minutes, which is 8 a second for each thread at 2,000,000 rows.
+- If a publication takes longer than a round takes to fill, the capacity follows it, but admitted uploads still wait for it. The model has no such case.
+- A request still has several timers, and no single deadline.
