@@ -43,8 +43,11 @@ These used `benchmarks/scenarios/overload/`, on five hyperthreads of a machine w
 | | An early version of the credits, dev profile | 195 s | 0 | 7.8 s |
 | 80 sessions a second, 20 s of training | The pace, release profile, the first 4 of 7 rounds | 235 s | 16,017 | 32 to 54 s in each round |
 | | Credits, dev profile, 4 rounds | 181 s | 115 | 6 to 19 s in each round |
+| The same with 45 s | The pace, as above | 269 s | over 25,000 | 23 to 55 s in rounds 1 to 3 |
+| | Credits, as above | 228 s | 111 | 7 to 19 s in each round |
 
-The last run's first estimate was about 1.3 times what it got, and all its refusals were in the second round. The other scenarios in that directory have no complete run with credits.
+With slow phones the first estimate was about 1.3 times the rate that the workers got, and all refusals were in the second round. Side by side at 200 sessions a second, with fast phones, the pace and the credits
+published 2,000 updates in 76 and 78 s, with a p99 of 8.0 and 9.0 s. The mix of training times was not run.
 
 ## What failed
 
