@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use duet_config::PARTIES;
-use duet_local::{LocalCluster, Node, NodeRole};
+use duet_local::{LocalCluster, LocalOptions, Node, NodeRole};
 use duet_protocol::{Party, Round, SignedVersion, Version};
 use duet_server::MissingVersionError;
 use duet_server::api::{GetCheckpoint, PutCheckpoint};
@@ -15,15 +15,16 @@ use tempfile::TempDir;
 
 use crate::old_ledgers::{back_up_running_node, confirm_ledgers, kill_nodes, list_nodes, restore_nodes, start_nodes};
 use crate::support::phones::Phones;
-use crate::support::{TEST_TIMEOUT, start_cluster_with, wait_until};
+use crate::support::{TEST_TIMEOUT, create_cluster_with, start_cluster_with, wait_until};
 
 const ROUND_COUNT: u64 = 300;
 
 async fn start_cluster(worker_count: usize) -> (TempDir, LocalCluster) {
-    start_cluster_with(|options| {
-        (options.round_size, options.coordinators_per_operator, options.workers_per_operator) = (1, 1, worker_count);
-    })
-    .await
+    start_cluster_with(|options| configure_cluster(options, worker_count)).await
+}
+
+fn configure_cluster(options: &mut LocalOptions, worker_count: usize) {
+    (options.round_size, options.coordinators_per_operator, options.workers_per_operator) = (1, 1, worker_count);
 }
 
 /// Backs up the coordinators, publishes [`ROUND_COUNT`] rounds, and returns all records.
@@ -122,9 +123,14 @@ async fn damaged_pages_are_repaired_from_the_ledger_and_skipped_after_a_restore(
 
 #[tokio::test]
 async fn the_records_of_workers_that_are_down_since_consecutive_restores_are_not_absent() {
-    let (directory, cluster) = start_cluster(4).await;
+    let (directory, cluster) = create_cluster_with(|options| configure_cluster(options, 4));
     let workers = list_nodes(&cluster, &PARTIES, NodeRole::Worker);
     let (holders, others): (Vec<_>, Vec<_>) = workers.into_iter().partition(|worker| worker.id.index < 2);
+    // The others start after version 0 is stored, because two workers can have every copy of a shard.
+    for nodes in [&[list_nodes(&cluster, &PARTIES, NodeRole::Coordinator), holders.clone()].concat(), &others] {
+        start_nodes(&cluster, nodes);
+        cluster.wait_until_ready().await.unwrap();
+    }
     kill_nodes(&cluster, &others);
     let records = publish_after_backup(&directory, &cluster).await;
     for worker in &holders {

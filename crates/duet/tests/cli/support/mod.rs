@@ -64,12 +64,17 @@ pub async fn start_cluster() -> (TempDir, LocalCluster) {
 
 /// Like [`start_cluster`], with the options that `configure` sets.
 pub async fn start_cluster_with(configure: impl FnOnce(&mut LocalOptions)) -> (TempDir, LocalCluster) {
+    let (directory, cluster) = create_cluster_with(configure);
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    (directory, cluster)
+}
+
+/// Like [`start_cluster_with`], but starts no node.
+pub fn create_cluster_with(configure: impl FnOnce(&mut LocalOptions)) -> (TempDir, LocalCluster) {
     let directory = TempDir::new().unwrap();
     let mut options = LocalOptions::new(PROGRAM, directory.path(), Parameters::new(2000, 1, 16));
     (options.round_deadline, options.worker_thread_count) = (Duration::from_millis(200), 1);
     configure(&mut options);
-    let cluster = LocalCluster::create(options).unwrap();
-    cluster.start_all().unwrap();
-    cluster.wait_until_ready().await.unwrap();
-    (directory, cluster)
+    (directory, LocalCluster::create(options).unwrap())
 }
