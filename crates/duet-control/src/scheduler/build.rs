@@ -167,7 +167,8 @@ impl Build {
     }
 
     /// Returns the shards that have fewer than `copy_count` copies while a worker still runs their build. The only copy can be
-    /// behind a slow link, which delays its repair too, so the lease of a build covers its stores.
+    /// behind a slow link, which delays its repair too, so the lease of a build covers its stores. A build that an earlier
+    /// primary has started has no lease, and so starts again elsewhere.
     pub(super) fn list_unstored_shards(
         &self,
         storage: &Storage,
@@ -176,7 +177,10 @@ impl Build {
     ) -> BTreeSet<u32> {
         let stored_builds = self.choose_builds(storage, |blob| storage.count_copies(blob, membership) >= copy_count);
         let running_shards = self.list_running_builds(membership).map(|(index, _)| index);
-        running_shards.filter(|index| !stored_builds.contains_key(index)).collect()
+        let current_builds = self.builders.keys().filter(|build| self.has_current_inputs(build));
+        let inherited_shards =
+            current_builds.map(|build| build.index).filter(|index| !self.attempts.contains_key(index));
+        running_shards.chain(inherited_shards).filter(|index| !stored_builds.contains_key(index)).collect()
     }
 
     /// Returns the shard index and the worker of each build task that has the current inputs.
@@ -231,7 +235,12 @@ impl Build {
             let attempts = (attempt..).take(directory.members.len());
             let mut owners =
                 attempts.filter_map(|attempt| Some((attempt, directory.get_shard_owner(index, attempt)?.id)));
-            let Some((attempt, owner)) = owners.find(|(_, id)| workers.is_empty() || may_repeat(id)) else {
+            // The builder of an earlier primary has no lease, and may be behind a slow link.
+            let other_owner = owners.clone().find(|(_, id)| !self.is_inherited_builder(index, *id));
+            let other_owner = other_owner.filter(|_| workers.is_empty());
+            let Some((attempt, owner)) =
+                other_owner.or_else(|| owners.find(|(_, id)| workers.is_empty() || may_repeat(id)))
+            else {
                 continue;
             };
             free_slots.entry(owner).and_modify(|count| *count -= 1);
@@ -245,6 +254,12 @@ impl Build {
                 }
             }
         }
+    }
+
+    /// Returns whether the worker `id` has reported a build of the shard `index`, which this primary has never started.
+    fn is_inherited_builder(&self, index: u32, id: WorkerId) -> bool {
+        !self.attempts.contains_key(&index)
+            && self.builders.iter().any(|(build, ids)| build.index == index && ids.contains(&id))
     }
 
     fn create_task(&self, index: u32) -> Task {

@@ -243,3 +243,20 @@ fn a_build_is_repeated_only_if_its_second_copy_is_late() {
         assert!(tasks.iter().all(|(_, task)| matches!(task, Task::Build { index: 1, .. })), "{tasks:?}");
     }
 }
+
+#[test]
+fn a_new_primary_starts_a_build_again_only_if_its_second_copy_is_missing() {
+    for (copy_count, expected_count) in [(1, 1), (2, 0)] {
+        let (mut harness, builds) = (Harness::new(1), start_builds().1);
+        harness.add_holder(0, &[0]);
+        harness.add_holder(1, &[]);
+        store_build(&mut harness, 0, &builds[0]);
+        harness.report_event(1, AggregationEvent::Built(Box::new(builds[1].clone()), Verification::Checksum));
+        for number in [1, 0].into_iter().take(copy_count) {
+            harness.report_events(number, builds[1].blobs.iter().copied().map(Event::Stored).collect());
+        }
+        let tasks = list_builds(&harness.run_for(SETTLING_MS));
+        assert_eq!(tasks.len(), expected_count, "copy_count={copy_count}: {tasks:?}");
+        assert!(tasks.iter().all(|task| matches!(task, (0, Task::Build { index: 1, .. }))), "{tasks:?}");
+    }
+}
