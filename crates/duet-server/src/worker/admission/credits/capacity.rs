@@ -36,6 +36,8 @@ pub(super) struct CapacityEstimate {
     mean_utilization: f64,
     /// By how much the utilization at saturation is below [`MAX_UTILIZATION`].
     unusable_utilization: f64,
+    /// `rate` and `unusable_utilization` when the silence began.
+    last_estimates: (Option<f64>, f64),
 }
 
 impl CapacityEstimate {
@@ -51,6 +53,11 @@ impl CapacityEstimate {
     pub(super) fn end_tick(&mut self, load: &UploadLoad, mean_delay_seconds: f64) {
         let ack_rate = f64::from(std::mem::take(&mut self.ack_count)) / TICK.as_secs_f64();
         self.silence = if ack_rate > 0.0 { Duration::ZERO } else { self.silence + TICK };
+        if self.silence == TICK {
+            self.last_estimates = (self.rate, self.unusable_utilization);
+        } else if load.are_rounds_full && self.silence > MAX_PUBLICATION_WAIT {
+            (self.rate, self.unusable_utilization) = self.last_estimates;
+        }
         // An outage, a stall or a lack of uploads measures nothing.
         if self.silence > if load.are_rounds_full { MAX_PUBLICATION_WAIT } else { 2 * load.target_latency } {
             return;

@@ -214,3 +214,41 @@ fn a_failed_fetch_returns_its_credit() {
     credits.return_credit(&taken[0]);
     assert_eq!([(); 2].map(|()| credits.take_credit(device).is_some()), [true, false]);
 }
+
+#[test]
+fn a_stalled_publication_leaves_the_capacity_unchanged() {
+    let load = UploadLoad { target_latency: TARGET_LATENCY, initial_capacity: 100.0, ..UploadLoad::default() };
+    let mut credits = Credits::default();
+    credits.advance(Duration::ZERO, UploadLoad { upload_count: 50, are_rounds_full: true, ..load });
+    credits.advance(Duration::from_secs(30), load);
+    assert_eq!(credits.get_capacity(), 100.0);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A worker cannot tell a recommendation's fetch from a session's.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "sessions may start at several times the capacity")]
+    fn a_period_of_recommendations_admits_no_more_sessions_than_the_capacity() {
+        let load = UploadLoad { target_latency: TARGET_LATENCY, initial_capacity: 10.0, ..UploadLoad::default() };
+        let mut credits = Credits::default();
+        for second in 0..180 {
+            credits.advance(Duration::from_secs(second), load);
+            assert!(credits.take_credit(DeviceId([0; 16])).is_some());
+        }
+        let factor = credits.get_session_rate() / credits.get_capacity();
+        assert!(factor < 2.0, "sessions may start at several times the capacity: factor={factor}");
+    }
+
+    /// Like a fleet on which the first estimate was 0.6 of the capacity.
+    #[test]
+    #[ignore = "known issue"]
+    #[should_panic(expected = "slow phones leave the bottleneck idle")]
+    fn a_low_first_estimate_is_corrected_within_one_training_time() {
+        let model = Model { initial_factor: 0.6, delay_seconds: (45.0, 45.0), measured_seconds: 90..135, ..MODEL };
+        let outcome = run_model(&model);
+        assert!(outcome.goodput >= 0.9, "slow phones leave the bottleneck idle: {outcome:.2?}");
+    }
+}
