@@ -25,7 +25,7 @@ and until then the gap stays open.
 ## The cost
 
 No format changes but the chain's state. At 2,000,000 rows on AVX2, the first pass takes 39 ns for each phone and row in place of 10.3. Evaluation is about half of a
-saturated round, so a round should take `1 + 0.5 * 2.8`, or 2.4 times as long. **That was an estimate, and [a fleet](every-row-on-separate-machines.md) later took 3.3 times as long.** `duet plan` uses it: 28 ns a row
+saturated round, so a round should take `1 + 0.5 * 2.8`, or 2.4 times as long. **That was an estimate, and [a fleet](every-row-on-separate-machines.md) later took 3.3 times as long.** `duet plan` first used it: 28 ns a row
 in place of 8.2 gives 2.4 times the 28 ms of an update at 2,000,000 rows. Compact keys and AVX-512 were not measured.
 
 `duet bench` now reports the check of every row as `update_ns_per_row`, because that is what the servers run.

@@ -50,6 +50,20 @@ Two tables of 64 buckets cancel two rows as rarely as three of 16. The leaves ar
 
 Of the 23 ns, the embeddings take about 16, the head and tail blocks 4, the cells' signs 1, and the tree, the sparsity check and the sorting the rest. That is 1.9 times the roofline.
 
+## On a quiet machine
+
+These are three alternating runs of `duet bench` in release builds, on a Zen 3 with AVX2. There the gain is only 15%.
+
+| Rows | 0.5.0, sampled | 0.5.0, every row | With cells |
+|---|---|---|---|
+| 200,000 | 13.5, 11.4, 11.8 | 40.3, 39.1, 40.2 | 34.0, 34.4, 33.4 |
+| 2,000,000 | 10.0, 9.7, 9.8 | 41.4, 37.5, 37.9 | 33.3, 31.4, 32.2 |
+
+[Whole clusters](../docs/reference/performance.md#with-every-row-checked) on that machine publish 0.48 and 0.61 of 0.5.0's updates a CPU-second, against a target of 0.8. In the two steady rounds of each run the ratios were 0.43 and 0.69.
+No quiet machine with AVX-512 ran that comparison. [The fleet](every-row-on-separate-machines.md#the-table-after-the-change), on Zen 5, had 0.44.
+
+`duet plan` counts 24 ns for each row. With its other terms that is about 60 ms of a core for an update at 2,000,000 rows and 0.75 s at 30,000,000. The fleet's workers, busy or idle, spent 57 ms and 0.78 s.
+
 ## What it costs
 
 - Rows of one cell share their signs, so the bound on an honest projection rests on the catalog's permutation. With 128 runs in a section, the old interval would reject an upload with probability 2^-57, so sections below 2^20 rows get 62 norms in place of 56.

@@ -61,7 +61,7 @@ Version 0.2.2 took 10 to 11 s on 1,000 one-core machines. Those were other machi
 
 ## The reference fleet
 
-Zen 4, in the order Gaussian, 0.4.0, ranking. There was one run of each and not three in alternation, because each takes about 55 core-hours. All five checks passed, and [the scaling page](../docs/reference/scaling.md#results) has the figures.
+Zen 4, in the order Gaussian, 0.4.0, ranking. There was one run of each and not three in alternation, because each takes about 55 core-hours. All five checks passed, and [the scaling page](../docs/reference/scaling.md#with-the-sampled-check) has the figures.
 
 | Target | Result | |
 |---|---|---|

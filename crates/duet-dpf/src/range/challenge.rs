@@ -21,7 +21,7 @@ const WEIGHTS: [i32; 8] = [0, 0, 1, 1, 1, -1, -1, -1];
 pub enum CheckedRows {
     /// Every row of the catalog, each with signs of its own.
     All,
-    /// Every row of the catalog, in cells, which takes a third less time. Below 65,536 rows it is the same as [`Self::All`].
+    /// Every row of the catalog, in cells, which is faster. Below 65,536 rows it is the same as [`Self::All`].
     AllInCells,
     /// A secret sample of one row in 128, and some public rows.
     Sampled {
